@@ -22,6 +22,7 @@ type Account struct {
 	machines load
 	notes    []record.Note
 	wires    []record.Wire
+	shards   []shardCount
 	starts   []record.Start
 }
 
@@ -32,7 +33,7 @@ func ReadAccount(dir string) (*Account, error) {
 	return a, runners.Next(func(name string, _ int64, lines []byte) error {
 		for line := range bytes.Lines(lines) {
 			if !collect(line, &a.usage) || !collect(line, (*[]record.Machine)(&a.machines)) || !collect(line, &a.notes) ||
-				!collect(line, &a.wires) || !collect(line, &a.starts) {
+				!collect(line, &a.wires) || !collect(line, &a.shards) || !collect(line, &a.starts) {
 				return fmt.Errorf("%s: cannot read %s", name, line)
 			}
 		}

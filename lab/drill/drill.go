@@ -82,7 +82,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	}
 	h.countWires()
 	h.noteDelays()
-	return errors.Join(h.finishPost(ctx), h.keepAudience(ctx))
+	return errors.Join(h.finishPost(ctx), h.addUpShards(), h.keepAudience(ctx))
 }
 
 // begin waits for the players, and tells them time 0.

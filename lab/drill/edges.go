@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -19,18 +18,23 @@ func (st *site) giveSubnets(s *scenario.Scenario, whole netip.Prefix) error {
 	if s.Edges == 0 {
 		return nil
 	}
-	wires := slices.DeleteFunc(slices.Clone(s.Links), scenario.Link.IsRadio)
+	var wires []string
+	for _, l := range s.Links {
+		if !l.IsRadio() {
+			wires = append(wires, st.seats.split.wires(l.ID)...)
+		}
+	}
 	subnets, err := emulate.Subnets(whole, len(wires), len(s.Viewers))
 	st.subnets = map[string]netip.Prefix{}
 	for i, subnet := range subnets {
-		st.subnets[wires[i].ID] = subnet
+		st.subnets[wires[i]] = subnet
 	}
 	return err
 }
 
 // phoneOn is how a link knows a viewer's phone.
 func (st *site) phoneOn(link string, viewer int) emulate.Phone {
-	if subnet, shared := st.subnets[link]; shared {
+	if subnet, shared := st.subnets[st.seats.split.wireOf(link, viewer)]; shared {
 		return emulate.PhoneIn(subnet, viewer)
 	}
 	return st.phone(viewer)

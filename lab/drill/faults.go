@@ -178,26 +178,38 @@ var errUnshaped = errors.New("a hall on loopback has no wires")
 
 func (h *Hall) changeRate(name string, e scenario.Event) (undo func() error, err error) {
 	link, _ := h.Venue.Link(name)
-	var restore func() error
-	switch wire := h.site.wires[name]; {
-	case !h.site.has(name):
-		restore = func() error { return nil }
-	case h.site.radios[name] != nil:
-		restore = h.disturbRadio(e)
-	case wire == nil:
-		err = errUnshaped
-	case e.Kbps == 0:
-		restore, err = wire.Silence()
-	default:
-		restore, err = func() error { return wire.SetRate(link.Kbps) }, wire.SetRate(e.Kbps)
+	restore, wires := func() error { return nil }, h.site.seats.split.wires(name)
+	for _, wire := range wires {
+		one, err := h.reshape(wire, link.Kbps/plan.Kbps(len(wires)), (e.Kbps+plan.Kbps(len(wires)-1))/plan.Kbps(len(wires)), e)
+		if err != nil {
+			return nil, err
+		}
+		rest := restore
+		restore = func() error { return errors.Join(rest(), one()) }
 	}
-	if err != nil || e.Silent || h.Rival != nil {
+	if e.Silent || h.Rival != nil {
 		return restore, err
 	}
 	if !h.missed(e) {
 		err = h.tellRate(link.ID, e.Kbps)
 	}
 	return func() error { return errors.Join(restore(), h.tellRate(link.ID, link.Kbps)) }, err
+}
+
+// reshape applies a change of rate to one wire or radio, if that is here.
+func (h *Hall) reshape(name string, from, to plan.Kbps, e scenario.Event) (restore func() error, err error) {
+	switch wire := h.site.wires[name]; {
+	case !h.site.has(name):
+		return func() error { return nil }, nil
+	case h.site.radios[name] != nil:
+		return h.disturbRadio(e), nil
+	case wire == nil:
+		return nil, errUnshaped
+	case to == 0:
+		return wire.Silence()
+	default:
+		return func() error { return wire.SetRate(from) }, wire.SetRate(to)
+	}
 }
 
 // tellRate does what an operator would: it edits the venue file of each edge here that may send on the link, and has it read again.

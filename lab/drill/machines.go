@@ -93,6 +93,9 @@ func onMachines(s *scenario.Scenario, m *Machines, delay, paced bool) (st *site,
 	if m.NetworkDelays {
 		st.limits = []string{"the links' delay, jitter and loss were left to the network between the machines, and not measured"}
 	}
+	if len(st.seats.split) > 0 {
+		st.limits = append(st.limits, "each shard of a link with several senders had a wire of its own, with its part of the rate")
+	}
 	st.limits = append(st.limits, fmt.Sprintf("on many machines phones got packets of %d bytes, through tunnels; "+
 		"the real network adds its delay and its limits", st.network.PacketBytes()))
 	return st, nil

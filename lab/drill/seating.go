@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -15,10 +16,11 @@ import (
 type seating struct {
 	nodes, links map[string]int
 	viewers      map[int]int
+	split        split // links has each of their wires
 }
 
 func (m *Machines) seat(s *scenario.Scenario) (seating, error) {
-	seats := seating{nodes: map[string]int{}, links: map[string]int{}, viewers: map[int]int{}}
+	seats := seating{nodes: map[string]int{}, links: map[string]int{}, viewers: map[int]int{}, split: splitOf(s)}
 	crowd, err := m.seatNodes(s, seats.nodes)
 	if err != nil {
 		return seating{}, err
@@ -30,25 +32,26 @@ func (m *Machines) seat(s *scenario.Scenario) (seating, error) {
 		if len(v.Paths) > 0 {
 			best := slices.MaxFunc(slices.Sorted(maps.Keys(v.Paths)), func(a, b string) int { return cmp.Compare(v.Paths[a], v.Paths[b]) })
 			id, _ := s.LinkID(best)
-			nearest[i] = int(id)
+			nearest[i] = int(id)*topology.MaxShards + seats.split.shardOf(best, i)
 		}
 	}
 	slices.SortStableFunc(viewers, func(a, b int) int { return cmp.Compare(nearest[a], nearest[b]) })
-	reach := make([][]int, len(s.Links)) // how many phones each link has on each machine of the crowd
-	for i := range reach {
-		reach[i] = make([]int, crowd)
+	reach := map[string][]int{} // how many phones each wire has on each machine of the crowd
+	for _, link := range s.Links {
+		for _, wire := range seats.split.wires(link.ID) {
+			reach[wire] = make([]int, crowd)
+		}
 	}
 	for i, viewer := range viewers {
 		machine := i * crowd / len(viewers)
 		seats.viewers[viewer] = first + machine
 		for link := range s.Viewers[viewer].Paths {
-			id, _ := s.LinkID(link)
-			reach[id][machine]++
+			reach[seats.split.wireOf(link, viewer)][machine]++
 		}
 	}
-	for i, link := range s.Links {
-		if seats.links[link.ID] = first + slices.Index(reach[i], slices.Max(reach[i])); s.Edges == 0 {
-			seats.links[link.ID] = seats.nodes[link.ID]
+	for wire, phones := range reach {
+		if seats.links[wire] = first + slices.Index(phones, slices.Max(phones)); s.Edges == 0 {
+			seats.links[wire] = seats.nodes[wire]
 		}
 	}
 	return seats, nil

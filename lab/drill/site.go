@@ -21,8 +21,8 @@ type site struct {
 	name    string            // of this machine
 	places  map[string]*place // of every node, wherever it runs
 	phone   func(viewer int) emulate.Phone
-	wires   map[string]*emulate.Wire // of the links that are shaped here
-	subnets map[string]netip.Prefix  // of the links that edges share
+	wires   map[string]*emulate.Wire // that are shaped here, by the names of shards.go
+	subnets map[string]netip.Prefix  // of the wires that edges share
 	phones  *emulate.Space
 	viewers []int          // those that run here
 	studio  *emulate.Space // nil if it runs elsewhere
@@ -134,18 +134,21 @@ func (st *site) buildNetwork(s *scenario.Scenario) error {
 	}
 	// Wires that are added one after the other, and have the same delay, share the work of it.
 	for _, link := range slices.SortedStableFunc(slices.Values(s.Links), func(a, b scenario.Link) int { return cmp.Compare(a.DelayMs, b.DelayMs) }) {
-		var wire *emulate.Wire
-		var err error
-		if subnet, shared := st.subnets[link.ID]; shared {
-			wire, err = st.network.AddSharedWireOn(st.seats.links[link.ID], edges, subnet, ports.front, link.Kbps, st.airOf(link))
-		} else if !link.IsRadio() {
-			wire, err = st.network.AddWire(st.places[link.ID].emulated, ports.front, link.Kbps, st.airOf(link))
-		}
-		if err != nil {
-			return err
-		}
-		if wire != nil {
-			st.wires[link.ID] = wire
+		names := st.seats.split.wires(link.ID)
+		for _, name := range names {
+			var wire *emulate.Wire
+			var err error
+			if subnet, shared := st.subnets[name]; shared {
+				wire, err = st.network.AddSharedWireOn(st.seats.links[name], edges, subnet, ports.front, link.Kbps/plan.Kbps(len(names)), st.airOf(link))
+			} else if !link.IsRadio() {
+				wire, err = st.network.AddWire(st.places[name].emulated, ports.front, link.Kbps, st.airOf(link))
+			}
+			if err != nil {
+				return err
+			}
+			if wire != nil {
+				st.wires[name] = wire
+			}
 		}
 	}
 	if err := st.seatWiredPhones(s); err != nil {
@@ -162,7 +165,7 @@ func (st *site) seatWiredPhones(s *scenario.Scenario) error {
 	for viewer := range s.Viewers {
 		home := st.seats.viewers[viewer]
 		for _, link := range everReached(s, viewer) {
-			if id, _ := s.LinkID(link); !s.Links[id].IsRadio() && (home == st.here || st.has(link)) {
+			if id, _ := s.LinkID(link); !s.Links[id].IsRadio() && (home == st.here || st.has(st.seats.split.wireOf(link, viewer))) {
 				if err := st.network.Seat(st.phoneOn(link, viewer).Address, home); err != nil {
 					return err
 				}
@@ -220,7 +223,7 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 // setPaths changes a viewer's paths on the wires that are here.
 func (st *site) setPaths(viewer int, paths scenario.Paths) (err error) {
 	for link, ceiling := range paths {
-		if wire := st.wires[link]; wire != nil {
+		if wire := st.wires[st.seats.split.wireOf(link, viewer)]; wire != nil {
 			err = errors.Join(err, wire.SetPath(st.phoneOn(link, viewer), ceiling))
 		}
 	}
@@ -251,8 +254,11 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	}
 	for i, l := range s.Links {
 		link := venue.Link{Name: l.ID, ID: plan.LinkID(i), Kbps: l.Kbps}
-		if subnet, shared := st.subnets[l.ID]; shared {
-			link.Subnets, link.Senders = []string{subnet.String()}, s.Senders(l)
+		if _, shared := st.subnets[l.ID]; shared {
+			for _, wire := range st.seats.split.wires(l.ID) {
+				link.Subnets = append(link.Subnets, st.subnets[wire].String())
+			}
+			link.Senders = s.Senders(l)
 		} else if l.IsRadio() {
 			link.Air, v.WiFi.Subnets = l.Air, []string{emulate.WiFiRange.String()}
 		} else {

@@ -101,17 +101,24 @@ func (h *Hall) show(second int, crowd cue.Status, wireBytes int64, machine recor
 // countWires writes down what each wire here has sent, and returns the sum.
 func (h *Hall) countWires() (sum int64) {
 	for _, link := range h.Scenario.Links {
-		var count func() (int64, error)
-		if wire := h.site.wires[link.ID]; wire != nil {
-			count = wire.Bytes
-		} else if radio := h.site.radios[link.ID]; radio != nil && h.site.has(link.ID) {
-			count = radio.Bytes
-		} else {
-			continue
-		}
-		bytes, err := count()
-		if h.fail(err); err == nil {
-			h.records.Write(record.Wire{T: h.records.Seconds(time.Now()), Link: link.ID, Bytes: h.carried[link.ID] + bytes})
+		for shard, name := range h.site.seats.split.wires(link.ID) {
+			var count func() (int64, error)
+			if wire := h.site.wires[name]; wire != nil {
+				count = wire.Bytes
+			} else if radio := h.site.radios[name]; radio != nil && h.site.has(name) {
+				count = radio.Bytes
+			} else {
+				continue
+			}
+			bytes, err := count()
+			line := record.Wire{T: h.records.Seconds(time.Now()), Link: link.ID, Bytes: h.carried[name] + bytes}
+			switch h.fail(err); {
+			case err != nil:
+			case h.site.seats.split[link.ID] > 0:
+				h.records.Write(shardCount{line, shard})
+			default:
+				h.records.Write(line)
+			}
 			sum += bytes
 		}
 	}

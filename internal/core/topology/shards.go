@@ -68,14 +68,19 @@ func cut(listed []Link) (links []Link, shards map[plan.LinkID][]plan.LinkID) {
 	return links, shards
 }
 
-// ShardOf is the shard of a listed link that a viewer uses, or that link itself if it is whole. It goes by the ticket, since phones behind
-// NAT share an address. Tickets may be numbered in steps, so they are scrambled. By the golden ratio, a run of them is dealt more evenly than chance would.
+// ShardIndex deals a viewer to one of so many shards. It goes by the ticket, since phones behind NAT share an address.
+// Tickets may be numbered in steps, so they are scrambled. By the golden ratio, a run of them is dealt more evenly than chance would.
+func ShardIndex(viewer plan.ViewerID, count int) int {
+	return int(uint64(viewer) * 0x9e3779b97f4a7c15 >> 32 * uint64(count) >> 32)
+}
+
+// ShardOf is the shard of a listed link that a viewer uses, or that link itself if it is whole.
 func (t *Topology) ShardOf(link plan.LinkID, viewer plan.ViewerID) plan.LinkID {
 	shards := t.shards[link]
 	if shards == nil {
 		return link
 	}
-	return shards[uint64(viewer)*0x9e3779b97f4a7c15>>32*uint64(len(shards))>>32]
+	return shards[ShardIndex(viewer, len(shards))]
 }
 
 // Shards lists those of a listed link, or that link itself if it is whole. The list must not be changed.

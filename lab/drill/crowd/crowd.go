@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -226,7 +227,8 @@ func (f *fan) paths() (paths []viewer.Path) {
 		link := f.crowd.links[name]
 		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: f.Signal(f.Paths[name])}
 		if link.Shared() {
-			path.LocalAddress = emulate.PhoneIn(netip.MustParsePrefix(link.Subnets[0]), f.ID).Address
+			subnet := link.Subnets[topology.ShardIndex(plan.ViewerID(f.ID), len(link.Subnets))] // on many machines, each shard has one
+			path.LocalAddress = emulate.PhoneIn(netip.MustParsePrefix(subnet), f.ID).Address
 		}
 		paths = append(paths, path)
 	}
