@@ -13,8 +13,15 @@ import (
 // be with different workers, and a sum is written once all have passed the end of its slot. It is safe for concurrent use.
 type Slots struct {
 	mu     sync.Mutex
-	sums   []Slot
+	sums   []sum
+	last   map[string]sum  // the newest that was begun, by link
 	passed map[any]float64 // by worker
+}
+
+type sum struct {
+	Slot
+	// shardKbps is each shard's rate at the slot's end, and mostKbps the highest during it.
+	shardKbps, mostKbps plan.Kbps
 }
 
 // ShardSlot is what one shard adds to a Slot.
@@ -33,11 +40,11 @@ func (s *Slots) Write(to *Writer, link topology.Link, slot Slot) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.IndexFunc(s.sums, func(sum Slot) bool { return sum.T == slot.T && sum.Link == slot.Link })
+	i := slices.IndexFunc(s.sums, func(sum sum) bool { return sum.T == slot.T && sum.Link == slot.Link })
 	if i < 0 {
-		i, s.sums = len(s.sums), append(s.sums, Slot{T: slot.T, Edge: slot.Edge, Link: slot.Link})
+		i, s.sums = len(s.sums), append(s.sums, s.begin(link, slot))
 	}
-	sum := &s.sums[i]
+	sum := &s.sums[i].Slot
 	if slot.Epoch > sum.Epoch || slot.Epoch == sum.Epoch && slot.Slot > sum.Slot {
 		sum.Epoch, sum.Slot = slot.Epoch, slot.Slot
 	}
@@ -47,13 +54,22 @@ func (s *Slots) Write(to *Writer, link topology.Link, slot Slot) {
 	sum.Writes += slot.Writes
 	sum.BeforeGrantsMs, sum.AfterGrantsMs = max(sum.BeforeGrantsMs, slot.BeforeGrantsMs), max(sum.AfterGrantsMs, slot.AfterGrantsMs)
 	if link.Shard.Count > 0 {
-		// The record declares the whole link, in which the other edges' shards count at their rates.
-		if sum.Shards == nil {
-			sum.DeclaredKbps += link.Kbps * plan.Kbps(link.Shard.Count)
-		}
-		sum.DeclaredKbps -= link.Kbps
+		sum.DeclaredKbps -= s.sums[i].mostKbps
 		sum.Shards = append(sum.Shards, ShardSlot{link.Shard.Index, link.Shard.Count, slot})
 	}
+}
+
+// begin starts a sum. It declares the whole link, in which the other edges' shards count at their rates.
+func (s *Slots) begin(link topology.Link, slot Slot) sum {
+	next := sum{Slot{T: slot.T, Edge: slot.Edge, Link: slot.Link}, link.Kbps, link.Kbps}
+	if last := s.last[slot.Link]; slot.T < last.T+plan.Slot.Seconds()*3/2 {
+		next.mostKbps = max(link.Kbps, last.shardKbps)
+	}
+	if s.last == nil {
+		s.last = map[string]sum{}
+	}
+	next.DeclaredKbps, s.last[slot.Link] = next.mostKbps*plan.Kbps(link.Shard.Count), next
+	return next
 }
 
 // Passed says that one of so many workers has written all its slots that end by some time.
@@ -67,9 +83,9 @@ func (s *Slots) Passed(to *Writer, worker any, workers int, t float64) {
 		return
 	}
 	all := slices.Min(slices.Collect(maps.Values(s.passed)))
-	s.sums = slices.DeleteFunc(s.sums, func(sum Slot) bool {
+	s.sums = slices.DeleteFunc(s.sums, func(sum sum) bool {
 		if sum.T <= all {
-			to.Write(sum)
+			to.Write(sum.Slot)
 		}
 		return sum.T <= all
 	})

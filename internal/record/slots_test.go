@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
@@ -29,5 +30,20 @@ func TestAnEdgeWritesOneSlotForItsShardsOnceEveryWorkerHasEndedIt(t *testing.T) 
 	}
 	if sum.T != 1 || sum.Slot != 9 || sum.DeclaredKbps != 900+1000+400 || sum.GrantedKbps != 1100 || sum.SentBytes != 12 || len(sum.Shards) != 2 || sum.Shards[1].Slot.Slot != 8 {
 		t.Errorf("got %s", &text)
+	}
+}
+
+func TestTheSlotInWhichARateFallsDeclaresTheOldOneForAllShards(t *testing.T) {
+	var text bytes.Buffer
+	var slots Slots
+	to := NewWriter(&text)
+	for i, c := range []struct{ told, declared, want plan.Kbps }{{1000, 900, 2900}, {500, 900, 2900}, {500, 450, 1450}} {
+		end := float64(1+i) / 2
+		slots.Write(to, topology.Link{Kbps: c.told, Shard: topology.Shard{Count: 3}}, Slot{T: end, DeclaredKbps: c.declared})
+		slots.Passed(to, 0, 1, end)
+		var sum Slot
+		if err := json.NewDecoder(&text).Decode(&sum); err != nil || sum.DeclaredKbps != c.want {
+			t.Errorf("slot %d declares %d, want %d: %v", i, sum.DeclaredKbps, c.want, err)
+		}
 	}
 }
