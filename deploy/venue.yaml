@@ -53,7 +53,9 @@ edges:
 
 # The servers that can fail together (docs/rooms.md). With none listed, each is taken to fail alone.
 rooms: []
-#  - { name: north, nodes: [c0, o0, e0], links: ["north-*"] } # those links are sent from this room while it works
+  # - { name: north, nodes: [c0, o0, e0], links: ["north-*"] } # those links are sent from this room while it works
+  # - { name: south, nodes: [c1, o1, e1] }
+  # - { name: east, nodes: [c2, e2, annex] }
 
 # One for each bottleneck on the way to the phones.
 links:

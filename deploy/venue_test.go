@@ -34,8 +34,8 @@ func TestTheVenueFileShowsEveryKey(t *testing.T) {
 	wantKeys(t, "", reflect.TypeFor[venue.Venue](), shown)
 }
 
-func TestTheVenueFilesOtherKindsOfLinkWork(t *testing.T) {
-	text := []byte(strings.NewReplacer("  # - ", "  - ", "subnets: []", "subnets: [10.30.0.0/16]").Replace(string(VenueFile)))
+func TestTheVenueFilesOtherKindsOfLinkAndItsRoomsWork(t *testing.T) {
+	text := []byte(strings.NewReplacer("  # - ", "  - ", "subnets: []", "subnets: [10.30.0.0/16]", "rooms: []", "rooms:").Replace(string(VenueFile)))
 	_, err := venue.Parse(text)
 	rig.Must(t, err)
 	var shown struct{ Links []map[string]any }
@@ -45,6 +45,9 @@ func TestTheVenueFilesOtherKindsOfLinkWork(t *testing.T) {
 			t.Errorf("venue.yaml does not show links.%s", key)
 		}
 	}
+	var rooms struct{ Rooms any }
+	rig.Must(t, yaml.Unmarshal(text, &rooms))
+	wantKeys(t, "commented rooms.", reflect.TypeFor[[]venue.Room](), rooms.Rooms)
 }
 
 // wantKeys looks for every field of typ in shown. The first item of a list speaks for the list.
@@ -68,6 +71,8 @@ func wantKeys(t *testing.T, prefix string, typ reflect.Type, shown any) {
 		if !ok {
 			t.Errorf("venue.yaml does not show %s%s", prefix, key)
 		}
-		wantKeys(t, prefix+key+".", field.Type, value)
+		if key != "rooms" { // a venue has none by default, so comments show them
+			wantKeys(t, prefix+key+".", field.Type, value)
+		}
 	}
 }
