@@ -91,6 +91,7 @@ func (v *Verdict) checkWholePlans() {
 	type booking struct {
 		plan       plan.ID
 		link, edge string
+		shard      int
 	}
 	stayed, owed := map[booking]int{}, map[booking]int{}
 	var planned, counted plan.Kbps
@@ -98,10 +99,16 @@ func (v *Verdict) checkWholePlans() {
 		// A link that no plan can reach goes on naming its last, and rightly counts none of its grants once they have expired.
 		acked := v.acked[acceptedIn(s)]
 		if p, ok := whole[acceptedIn(s)]; ok && (acked == nil || s.T <= acked.T+4*slotS || v.plansReach(s.Link, s.T)) {
-			own, all := booking{acceptedIn(s), s.Link, s.Edge}, booking{acceptedIn(s), s.Link, ""}
-			if stayed[own]++; stayed[own] > owed[all] {
-				owed[all]++
-				planned += p.load[s.Link]
+			shards := s.Shards // the edges of a link with several may stay on a plan for different times
+			if shards == nil {
+				shards = []record.ShardSlot{{Of: 1}}
+			}
+			for _, shard := range shards {
+				own, all := booking{acceptedIn(s), s.Link, s.Edge, shard.Shard}, booking{acceptedIn(s), s.Link, "", shard.Shard}
+				if stayed[own]++; stayed[own] > owed[all] {
+					owed[all]++
+					planned += p.load[s.Link] / plan.Kbps(max(1, shard.Of))
+				}
 			}
 			counted += s.GrantedKbps
 		}
