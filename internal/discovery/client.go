@@ -32,6 +32,8 @@ const (
 type Client struct {
 	HTTP *http.Client
 	URLs []string
+	// Tickets has, by URL, what to show that edge when asking for its list. A ticket that names no feeds changes nothing.
+	Tickets map[string]string
 }
 
 // Venue asks for the venue.
@@ -143,7 +145,14 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 	for _, base := range c.URLs {
 		go func() {
 			var document T
-			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, MaxDocumentBytes)
+			address := base + path
+			if ticket := c.Tickets[base]; ticket != "" && path == allFeeds {
+				address += "&ticket=" + url.QueryEscape(ticket)
+			}
+			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, address, nil, MaxDocumentBytes)
+			if failure, ok := errors.AsType[*url.Error](err); ok { // it is logged
+				failure.URL = base + path
+			}
 			if err == nil && answer.StatusCode == http.StatusGone {
 				err = ErrUnknown
 			} else if err == nil && answer.Header.Get(RefusalHeader) == Withdrawn {

@@ -1,5 +1,5 @@
 // Package discovery is what an edge tells anyone who asks over plain HTTPS: the venue's servers, its feeds, and what a
-// decoder needs before a feed's first segment. None of it is video, so it takes no ticket.
+// decoder needs before a feed's first segment. It takes no ticket, but lists by one that is shown (views.go).
 package discovery
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 )
 
 // Venue is the answer to GET /v1/venue.
@@ -158,6 +159,8 @@ type Feed struct {
 	Picture bool `json:"picture,omitempty"`
 	// Angles are the same play from other cameras.
 	Angles []Angle `json:"angles,omitempty"`
+
+	footage rights.Footage // only an edge knows it
 }
 
 // Has tells whether a short or a full name is the feed's, or one of its angles'.
@@ -181,6 +184,8 @@ type Angle struct {
 	EndMs  int         `json:"endMs"`
 	Dates  media.Dates `json:"dates"`
 	Doubts []Doubt     `json:"doubts,omitempty"`
+
+	footage rights.Footage
 }
 
 // Doubt runs from one media time up to another.

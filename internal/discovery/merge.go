@@ -11,6 +11,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
+const allFeeds = "/v1/feeds?all"
+
 // othersWithin is how long the other links have to answer, once one has given a partial list. Most likely a server is dead.
 const othersWithin = 500 * time.Millisecond
 
@@ -21,7 +23,7 @@ func (c Client) Programme(ctx context.Context) (Programme, error) {
 	defer cancel()
 	var mu sync.Mutex
 	var partial []Programme
-	whole, err := first(ctx, c, "/v1/feeds?all", func(p Programme) error {
+	whole, err := first(ctx, c, allFeeds, func(p Programme) error {
 		if !p.Stale && !p.Partial {
 			return nil
 		}

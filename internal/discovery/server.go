@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	glance = 100 * time.Millisecond
 	// remembered is how many programmes a change can be told from. A page that asks without pause is one or two behind.
 	remembered = 16
+	// mostArchives is how many kinds of ticket have their answer to ?all kept.
+	mostArchives = 8
 )
 
 // Catalogue is what a link knows of the feeds.
@@ -54,6 +57,9 @@ type Catalogue interface {
 // Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
 // goes, unless somebody asks for all of it.
 type Server struct {
+	// Viewers, unless it is nil, tells who has made a request. It must be set before any.
+	Viewers func(*http.Request) (Viewer, error)
+
 	venue     func(asker *http.Request) Venue
 	catalogue Catalogue
 	due       atomic.Bool // a reading is on its way
@@ -63,9 +69,9 @@ type Server struct {
 	read     time.Time
 	past     []Programme   // the oldest first, and up to the current one
 	outdated chan struct{} // closed when the current one is replaced
-	// replies holds the current programme as it has been told to those who had each past version, and under "" to all
-	// others. Every page asks at a goal, so each reply is made once.
-	replies map[string]reply
+	// replies holds the current programme as it has been told to those who had each past version, or "", and have each
+	// mask. Every page asks at a goal, so each reply is made once.
+	replies map[[2]string]reply
 }
 
 // reply is a document as JSON, and the same compressed. With six angles to each replay, that makes a programme a fifth as long.
@@ -75,14 +81,14 @@ type reply struct{ plain, zipped []byte }
 type archiveCopy struct {
 	fresh atomic.Bool
 
-	mu   sync.Mutex // guards the fields below
-	all  Programme
-	text []byte
+	mu    sync.Mutex // guards the fields below
+	all   Programme
+	texts map[mask][]byte
 }
 
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
 func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Server {
-	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
+	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[[2]string]reply{}}
 	s.past = []Programme{s.programmeOf(playable(catalogue.Feeds()))}
 	return s
 }
@@ -133,21 +139,28 @@ func answerWith(w http.ResponseWriter, text []byte) {
 }
 
 func (s *Server) serveProgramme(w http.ResponseWriter, r *http.Request) {
-	query := r.URL.Query()
+	viewer, ok := s.viewerOf(w, r)
+	if !ok {
+		return
+	}
+	query, hold := r.URL.Query(), longestHold
 	known := query.Get("after")
+	if viewer != nil && !viewer.NextChange().IsZero() {
+		hold = min(hold, time.Until(viewer.NextChange()))
+	}
 	current, outdated := s.current()
-	if current.Version == known {
+	if maskOf(viewer, current.Feeds).version(current.Version) == known {
 		select {
 		case <-outdated:
-		case <-time.After(longestHold):
+		case <-time.After(hold):
 		case <-r.Context().Done():
 		}
 	}
 	if query.Has("all") {
-		answerWith(w, s.all())
+		answerWith(w, s.all(viewer))
 		return
 	}
-	if reply := s.replyTo(known); strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+	if reply := s.replyTo(viewer, known); strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")
 		answerWith(w, reply.zipped)
 	} else {
@@ -161,7 +174,7 @@ func (s *Server) current() (_ Programme, outdated <-chan struct{}) {
 	return s.past[len(s.past)-1], s.outdated
 }
 
-func (s *Server) all() []byte {
+func (s *Server) all(viewer Viewer) []byte {
 	a := &s.archive
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -170,36 +183,50 @@ func (s *Server) all() []byte {
 		all := s.programmeOf(slices.Values(feeds))
 		copy(feeds, all.Feeds)
 		if all.Feeds, all.Earlier = feeds, earlier; !reflect.DeepEqual(all, a.all) {
-			a.all, a.text = all, encode(all)
+			a.all, a.texts = all, nil
 		}
 	}
-	return a.text
+	m := maskOf(viewer, a.all.Feeds, a.all.Earlier)
+	if a.texts[m] == nil {
+		if a.texts == nil || len(a.texts) == mostArchives {
+			a.texts = map[mask][]byte{}
+		}
+		a.texts[m] = encode(m.apply(a.all))
+	}
+	return a.texts[m]
 }
 
 // replyTo tells the current programme to one who has a version: as a Change, if that version is remembered.
-func (s *Server) replyTo(version string) reply {
+func (s *Server) replyTo(viewer Viewer, version string) reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current, old := s.past[len(s.past)-1], slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == version })
+	whole, hadMask := splitVersion(version)
+	current, old := s.past[len(s.past)-1], slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == whole })
 	if old < 0 {
 		version = ""
 	}
-	if _, made := s.replies[version]; !made {
+	m := maskOf(viewer, current.Feeds)
+	key := [2]string{version, string(m)}
+	if _, made := s.replies[key]; !made {
+		if len(s.replies) == mostMasks {
+			clear(s.replies)
+		}
+		current = m.apply(current)
 		var document any = current
 		if old >= 0 {
 			apart := current.Apart
 			if slices.EqualFunc(apart.Withdrawn, s.past[old].Withdrawn, bytes.Equal) {
 				apart.Withdrawn = nil
 			}
-			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds), Stale: current.Stale, Apart: apart}
+			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, hadMask.apply(s.past[old]).Feeds), Stale: current.Stale, Apart: apart}
 		}
 		var zipped bytes.Buffer
 		plain, zipper := encode(document), gzip.NewWriter(&zipped)
 		_, _ = zipper.Write(plain) // neither can fail, in memory
 		_ = zipper.Close()
-		s.replies[version] = reply{plain, zipped.Bytes()}
+		s.replies[key] = reply{plain, zipped.Bytes()}
 	}
-	return s.replies[version]
+	return s.replies[key]
 }
 
 // playable yields those of a catalogue's feeds that have pictures, and can be played to the end.
@@ -212,6 +239,7 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 				if plays {
 					angles = append(angles, Angle{
 						Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates, Doubts: doubtsOf(d),
+						footage: rights.Of(d),
 					})
 				}
 				continue
@@ -223,7 +251,7 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 			if d.IsMark() {
 				f, plays = Feed{Name: name, Title: f.Title, OffAir: true, Blackout: true}, true
 			}
-			if d.FinalAt > 0 {
+			if f.footage = rights.Of(d); d.FinalAt > 0 {
 				f.Dates, f.Provisional = nil, d.Dates
 			}
 			if plays && !yield(f) {
@@ -336,7 +364,10 @@ const PicturePattern = "GET /v1/feeds/{feed}/picture"
 // ServePicture gives a replay's small picture. Under a full name that never changes, so a phone asks only once.
 func (s *Server) ServePicture(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("feed")
-	if s.catalogue.Unsure(name) {
+	viewer, ok := s.viewerOf(w, r)
+	if !ok {
+		return
+	} else if s.catalogue.Unsure(name) {
 		NotKnownYet(w)
 		return
 	}
@@ -344,6 +375,10 @@ func (s *Server) ServePicture(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if len(d.Shot.Picture) == 0 {
 		http.Error(w, "no such picture", http.StatusNotFound)
+		return
+	}
+	if viewer != nil && !viewer.Shows(rights.Of(d)) {
+		http.Error(w, "that takes a ticket which opens the replay", http.StatusForbidden)
 		return
 	}
 	if name == d.ID().String() {

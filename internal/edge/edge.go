@@ -23,6 +23,7 @@ import (
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
@@ -58,6 +59,7 @@ type edge struct {
 	id         plan.EdgeID
 	started    time.Time // the zero of its clock
 	store      store
+	describe   func(name string) (media.Description, bool) // as the store knows it
 	workers    []*worker
 	handshakes handshakes
 	refusals   *refusals
@@ -98,6 +100,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	e := newEdge(n, started, store, workers)
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
+	e.describe, programme.Viewers = store.Describe, viewerOf
 	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready(), e.cannotJudge(), e.keysOverdue()) })
 	e.checkFiles()
 	e.checkTrains()

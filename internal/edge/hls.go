@@ -26,6 +26,7 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 		if playlists := l.admission.admit(s.caller, s.tcp, pass.Viewer); s.ticketed.Swap(playlists) == nil && strings.HasSuffix(r.URL.Path, ".m4s") {
 			l.admission.redial(playlists)
 		}
+		err = (&gate{edge: l.edge, rights: pass.Rights}).admitsStock(r)
 	}
 	return pass.Viewer, err
 }

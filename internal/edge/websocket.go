@@ -63,7 +63,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if _, own := l.ownLink(); shared && !own {
 		l = l.link(at.Radio)
 	}
-	phone := &webSocket{link: l, from: s.from, tls: conn, pass: pass}
+	phone := &webSocket{link: l, from: s.from, tls: conn, pass: pass, gate: gate{edge: l.edge, rights: pass.Rights}}
 	phone.detachedSocket = detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
 	s.detached = &phone.detachedSocket
 	l.post(l.arrival(s, pass.Viewer, func(now time.Duration) {
@@ -118,6 +118,7 @@ func (l *link) greet(ctx context.Context, greeting []byte) (pass trust.Pass, hel
 // the frames are made and read in frames.go.
 type webSocket struct {
 	detachedSocket
+	gate
 	link    *link
 	core    *core.Link // which stays for as long as it has a path
 	tls     net.Conn

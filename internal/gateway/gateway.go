@@ -271,11 +271,12 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 		has, stale bool
 		err        error
 	}
-	urls := g.servers().URLs
+	servers := g.servers()
+	urls := servers.URLs
 	answers := make(chan answer, len(urls))
 	for _, url := range urls {
 		go func() {
-			has, stale, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Find(ctx, names...)
+			has, stale, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}, Tickets: servers.Tickets}.Find(ctx, names...)
 			answers <- answer{has, stale, err}
 		}()
 	}

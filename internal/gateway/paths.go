@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -78,8 +80,12 @@ func (c Config) dialer(radio viewer.Path) dialer {
 
 // servers are those that the viewer may use.
 func (g *Gateway) servers() discovery.Client {
-	servers := g.links
+	servers, ticket := g.links, g.Ticket()
+	servers.Tickets = map[string]string{}
 	for _, e := range g.edges() {
+		if rights.Named(ticket) {
+			servers.Tickets[e.Address] = proto.Shown(ticket, e.ID)
+		}
 		servers.URLs = append(servers.URLs, e.Address)
 	}
 	return servers

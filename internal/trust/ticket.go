@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 )
 
 // ticketAudience keeps a token that the venue's system signed for another purpose from passing as a ticket.
@@ -33,6 +34,8 @@ type ticketClaims struct {
 	DoorsClosedAt int64 `json:"kestrel_closed,omitempty"`
 	// Stock says that it was made for a stock player, and that nobody has its key.
 	Stock bool `json:"kestrel_stock,omitempty"`
+	// Feeds are those that it opens.
+	Feeds rights.Set `json:"kestrel_feeds,omitzero"`
 }
 
 // clockLeeway is how far an edge's clock may be behind that of the venue's ticketing. It does not put off an expiry.
@@ -56,27 +59,30 @@ func newClaims(subject, key string, until time.Time) ticketClaims {
 // ErrUnknownSigner is why a ticket is bad that no known key has signed.
 var ErrUnknownSigner = jwt.ErrTokenSignatureInvalid
 
-// Ticket signs a ticket. All tickets of one subject are one viewer.
-func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
-	return a.ticket(subject, life, false)
+// Ticket signs a ticket. All tickets of one subject are one viewer. With no feeds it opens all that are not restricted.
+func (a *Authority) Ticket(subject string, life time.Duration, feeds ...rights.Grant) (string, error) {
+	return a.ticket(subject, life, false, feeds)
 }
 
 // StockTicket signs one with which a stock player can start at a single edge.
-func (a *Authority) StockTicket(subject string, life time.Duration, edge plan.EdgeID) (string, error) {
-	ticket, err := a.ticket(subject, life, true)
+func (a *Authority) StockTicket(subject string, life time.Duration, edge plan.EdgeID, feeds ...rights.Grant) (string, error) {
+	ticket, err := a.ticket(subject, life, true, feeds)
 	_, token := proto.SplitTicket(ticket)
 	return proto.Shown(token, edge), err
 }
 
-func (a *Authority) ticket(subject string, life time.Duration, stock bool) (string, error) {
+func (a *Authority) ticket(subject string, life time.Duration, stock bool, feeds rights.Set) (string, error) {
 	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
 		return "", fmt.Errorf("no link would take the ticket, since the public half of %s is not in %s: run kestrel init --new-ticket-key, and apply it",
 			ticketFile, ticketKeysFolder)
 	}
 	key := rand.Text()
 	claims := newClaims(subject, key, time.Now().Add(life))
-	claims.IssuedAt, claims.Stock = jwt.NewNumericDate(time.Now()), stock
+	claims.IssuedAt, claims.Stock, claims.Feeds = jwt.NewNumericDate(time.Now()), stock, feeds
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(a.ticketKey)
+	if len(token) > maxTicketBytes/2 { // a voucher must fit after it
+		return "", errors.New("the ticket would be too long: name fewer feeds")
+	}
 	return proto.JoinTicket(proto.Secret(strings.TrimSpace(string(a.sealKey)), ViewerOf(subject)), token+"."+key), err
 }
 
@@ -93,6 +99,7 @@ type Pass struct {
 	Viewer plan.ViewerID
 	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
 	Sponsor *plan.EdgeID
+	Rights  rights.Set
 	until   time.Time
 	// These tell whether it is a stock player's.
 	madeForStock     bool
@@ -136,6 +143,9 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 		pass.Viewer, pass.Sponsor = guestOf(sponsor, pass.Viewer), &sponsor
 	} else if !proto.Proves(ending, claims.PublicHalf, k.Identity().Edge) {
 		return Pass{}, fmt.Errorf("bad ticket: %w", k.notMeantForHere())
+	}
+	if pass.door == "" { // or a stolen edge could open a restricted camera at the others
+		pass.Rights = claims.Feeds
 	}
 	if claims.IssuedAt != nil && pass.door == "" {
 		pass.issued = claims.IssuedAt.Unix()

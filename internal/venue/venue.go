@@ -145,6 +145,8 @@ type Feed struct {
 	Host   string `yaml:"host,omitempty"`                 // where the playbook installs its encoder
 	Source string `yaml:"source,omitempty" venue:"prose"` // what `kestrel camera` reads
 	Preset string `yaml:"preset,omitempty"`               // x264's; empty picks one by the machine's cores
+	// Restricted keeps it, and all cuts of it, from any ticket that does not name it.
+	Restricted bool `yaml:"restricted,omitempty"`
 	// SourceKind is LiveSource or RecordedSource, for a URL whose protocol carries both. If it is empty, the source must show which it is.
 	SourceKind string `yaml:"source_kind,omitempty"`
 	// SourceFPS is how many pictures a second a source with no time stamps has. If it is 0, that is measured.

@@ -1,4 +1,5 @@
 // How a device with no good ticket gets in: by open doors, or by way of the venue's own ticketing.
+import { claimsOf } from "../player/seal";
 import { BUSY_DOORS, type Notice, OFFLINE } from "./notice";
 
 const RETRY_MS = 2000;
@@ -27,10 +28,4 @@ export async function askAtDoor(url: string, waiting: (why: Notice) => void): Pr
 }
 
 /** Goes by the phone's clock, which may be wrong. So it is a reason to ask for a new ticket, and none to drop the old. */
-export function seemsExpired(ticket: string, nowMs: number): boolean {
-  try {
-    return JSON.parse(atob(ticket.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).exp * 1000 < nowMs;
-  } catch {
-    return false;
-  }
-}
+export const seemsExpired = (ticket: string, nowMs: number) => claimsOf(ticket).exp! * 1000 < nowMs;

@@ -88,7 +88,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   const venue = await getVenue(options.url);
   const own = venue.links.filter(({ id, shared }) => id === venue.link && !shared);
   const servers = own.length > 0 ? own : [...venue.edges];
-  const programme = new Programme(on.feeds);
+  const programme = new Programme(on.feeds, undefined, undefined, options.ticket);
   programme.follow(servers);
   addEventListener("online", () => programme.askAgain());
   byID("panel").hidden = true;
@@ -105,7 +105,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
     venue,
     play: (feed) =>
       void (video.src = `${servers[0].url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
-    picture: (feed) => pictureURL(servers[0], feed),
+    picture: (feed) => pictureURL(servers[0], feed, options.ticket),
     gone: (replay) => isGone(servers[0], replay),
     relist: () => programme.askAgain(),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,

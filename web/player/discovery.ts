@@ -3,6 +3,7 @@ import type { Doubt, SeqDate } from "./dates";
 import { type Keys, matches } from "./header";
 import { type Rendition, fullName, parseID, renditionName } from "./media";
 import type { LinkID } from "./plan";
+import { claimsOf, shown } from "./seal";
 
 /** A link with an address of its own. */
 export interface Link {
@@ -117,15 +118,26 @@ async function get<T>(url: string, signal: AbortSignal): Promise<T> {
 export const getVenue = (url: string) => get<Venue>(`${url}/v1/venue`, AbortSignal.timeout(4 * PATIENCE_MS));
 
 /** Waits, for some seconds at most, until the link's feeds differ from the version in hand. */
-export function getProgramme(link: Link, version: string, asking = new AbortController()): Promise<Answer> {
+export function getProgramme(
+  link: Link,
+  version: string,
+  asking = new AbortController(),
+  ticket = "",
+): Promise<Answer> {
   const timer = setTimeout(() => asking.abort(), PROGRAMME_PATIENCE_MS);
-  return get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, asking.signal).finally(() =>
-    clearTimeout(timer),
-  );
+  return get<Answer>(
+    `${link.url}/v1/feeds?after=${encodeURIComponent(version)}${rights("&", link, ticket)}`,
+    asking.signal,
+  ).finally(() => clearTimeout(timer));
 }
 
 /** A JPEG of 160 by 90, which never changes. Ask for one at a time, since a new connection costs a link more than it does. */
-export const pictureURL = (link: Link, replay: Feed) => `${takeURL(link, replay)}/picture`;
+export const pictureURL = (link: Link, replay: Feed, ticket = "") =>
+  `${takeURL(link, replay)}/picture${rights("?", link, ticket)}`;
+
+/** Lists and pictures go by a ticket that names its feeds. Any other would only cost a signature. */
+const rights = (mark: string, link: Link, ticket: string) =>
+  claimsOf(ticket).kestrel_feeds ? `${mark}ticket=${shown(ticket, link.id)}` : "";
 
 const takeURL = (link: Link, { name, take }: Feed | Angle) =>
   `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}`;

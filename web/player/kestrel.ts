@@ -93,7 +93,7 @@ export class Client {
       this.onFeeds(feeds, firstCameras);
       this.dial();
     };
-    this.programme = new Programme(show, undefined, (statement) => keys.open(statement));
+    this.programme = new Programme(show, undefined, (statement) => keys.open(statement), options.ticket);
     this.inits = new Inits(
       keys,
       () => this.servers.fittestFirst(),
@@ -142,7 +142,7 @@ export class Client {
   /** Where a replay's small picture is, if it has one. */
   picture(feed: Feed): string | undefined {
     const link = this.programme.link(feed);
-    return link && feed.picture ? pictureURL(link, feed) : undefined;
+    return link && feed.picture ? pictureURL(link, feed, this.programme.ticket) : undefined;
   }
 
   /** Whether a replay or an angle that has left the list is known to be withdrawn, or to have expired. */

@@ -49,6 +49,7 @@ export class Programme {
     private readonly changed: (feeds: Feed[], firstCameras: Feed[]) => void,
     private readonly ask = getProgramme,
     private readonly signed?: (statement: Uint8Array) => unknown,
+    readonly ticket?: string,
   ) {}
 
   /** Follows the first few of these links, and forgets all that any other has said. */
@@ -90,10 +91,12 @@ export class Programme {
     for (let version = ""; this.sources.get(link) === source;) {
       try {
         const askedAt = performance.now();
-        const answer = await this.ask(link, version, (source.asking = new AbortController())).catch((error) => {
-          lapse(askedAt);
-          throw error;
-        });
+        const answer = await this.ask(link, version, (source.asking = new AbortController()), this.ticket).catch(
+          (error) => {
+            lapse(askedAt);
+            throw error;
+          },
+        );
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
         source.partial = answer.partial;
         this.withdraw(answer.withdrawn ?? []);

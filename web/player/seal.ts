@@ -14,6 +14,15 @@ const secretOf = (ticket: string) => ticket.slice(0, Math.max(0, ticket.indexOf(
 /** What a stock player shows. It is good at every link. */
 export const tokenOf = (ticket: string) => ticket.slice(ticket.indexOf(SECRET_END) + 1);
 
+/** Nothing of them is checked. A damaged ticket has none. */
+export function claimsOf(ticket: string): { exp?: number; kestrel_feeds?: unknown } {
+  try {
+    return { ...JSON.parse(atob(ticket.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) };
+  } catch {
+    return {};
+  }
+}
+
 /** What a phone shows one link: no secret, and in place of the key a proof that is good at that link alone. */
 export function shown(ticket: string, link: LinkID): string {
   const fields = ticket.slice(secretOf(ticket).length).split(".");

@@ -63,14 +63,14 @@ func allow(r *http.Request, needed trust.Post) error {
 }
 
 func (c *console) caller(r *http.Request) *trust.Login {
+	password, hasPassword := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if login := c.node.Keys.CheckLogin(password, time.Now()); login != nil && c.loginStands(r.Context(), *login) {
+		return login // before a certificate, so that a proxy which has one can pass a person's login on
+	} else if hasPassword {
+		return nil
+	}
 	if _, err := trust.PeerOf(*r.TLS); err == nil {
 		return &trust.Certificate // the handshake has checked the role
-	}
-	if password, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
-		if login := c.node.Keys.CheckLogin(password, time.Now()); login != nil && c.loginStands(r.Context(), *login) {
-			return login
-		}
-		return nil
 	}
 	return c.loginOf(r, c.session(r), c.sessions.stands)
 }

@@ -102,6 +102,9 @@ func goesOn(p stock.Player) bool {
 // ErrNoVerdict is why Link.Admit fails for a ticket that may yet be found good.
 var ErrNoVerdict = errors.New("the edge cannot judge tickets yet")
 
+// ErrClosed is why it fails for a good ticket that does not open what is asked for.
+var ErrClosed = errors.New("the ticket does not open")
+
 // Link is the link that serves the players.
 type Link interface {
 	Venue() discovery.Venue
@@ -208,6 +211,12 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		viewer, err := s.link.Admit(r, r.PathValue("ticket"))
 		if errors.Is(err, ErrNoVerdict) {
 			tryLater(w, err.Error())
+			return
+		} else if errors.Is(err, ErrClosed) {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		} else if errors.Is(err, stock.ErrNoSegment) {
+			http.NotFound(w, r)
 			return
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)

@@ -20,10 +20,14 @@ type Client interface {
 	Takes(now time.Duration, before []*media.Part, part *media.Part) bool
 }
 
+// Gate keeps a phone from the segments that its ticket does not open.
+type Gate interface{ Opens(media.Ref) bool }
+
 // Path is what a scheduler keeps of one connection. The caller keeps the exported fields.
 type Path struct {
 	Viewer *Viewer
 	Client Client // nil for a phone
+	Gate   Gate   // nil lets all pass
 	// Oldest says that it is the first of its viewer's open paths.
 	Oldest bool
 	// ToldQuiet is the silence that its phone was last told to expect.
@@ -88,6 +92,10 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 			p.Client.Lowered()
 		}
 		ref := sub.ref(r)
+		if p.Gate != nil && !p.Gate.Opens(ref) {
+			p.blocked = true
+			continue
+		}
 		parts, fetched := store.Parts(now, ref)
 		if len(parts) > 0 {
 			sub.recount(parts[0].Cadence)
