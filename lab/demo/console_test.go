@@ -21,10 +21,14 @@ type console struct {
 	hall *hall
 }
 
-func openConsole(t *testing.T) console {
+func openConsole(t *testing.T, others ...demo.Camera) console {
 	config, clip := demo.Config{Ladder: thin, LinkKbps: 30_000, Loopback: true}, t.TempDir()
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, thin, clip))
 	config.Cameras = []demo.Camera{{Name: "main", Title: "Main", Clip: clip}}
+	for _, other := range others {
+		other.Clip = clip
+		config.Cameras = append(config.Cameras, other)
+	}
 	h := startHall(t, config, (*demo.Demo).Door)
 	h.awaitFeed(t, "main")
 	c := console{h.openBrowser(t), h}

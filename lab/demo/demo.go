@@ -20,6 +20,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -66,6 +67,8 @@ type Camera struct {
 	Clip, Source string
 	DelayMs      int          // of a Source
 	Dubs         []camera.Dub // of a Clip
+	// Restricted cameras are not for the crowd.
+	Restricted bool
 }
 
 // Demo is the running hall.
@@ -98,7 +101,7 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 			v.Name, v.Brand = cmp.Or(config.Name, v.Name), cmp.Or(config.Brand, v.Brand)
 			v.Feeds = nil
 			for _, c := range config.Cameras {
-				v.Feeds = append(v.Feeds, venue.Feed{Name: c.Name, Title: c.Title})
+				v.Feeds = append(v.Feeds, venue.Feed{Name: c.Name, Title: c.Title, Restricted: c.Restricted})
 			}
 			return nil
 		},
@@ -133,7 +136,9 @@ func (c Config) scenario() *scenario.Scenario {
 		s.Viewers[guest].Paths[s.Links[i].ID] = c.LinkKbps
 	}
 	for _, camera := range c.Cameras {
-		s.Feeds = append(s.Feeds, scenario.Feed{ID: camera.Name, Kind: scenario.Live})
+		if !camera.Restricted {
+			s.Feeds = append(s.Feeds, scenario.Feed{ID: camera.Name, Kind: scenario.Live})
+		}
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for id := 1; id <= c.Fans; id++ {
@@ -177,8 +182,8 @@ func (d *Demo) DialLink(ctx context.Context, _, address string) (net.Conn, error
 }
 
 // Ticket is that of a viewer whom the hall has not seen before.
-func (d *Demo) Ticket() (string, error) {
-	return d.Authority.Ticket(fmt.Sprint(firstGuestTicket+d.guests.Add(1)), evening)
+func (d *Demo) Ticket(feeds ...rights.Grant) (string, error) {
+	return d.Authority.Ticket(fmt.Sprint(firstGuestTicket+d.guests.Add(1)), evening, feeds...)
 }
 
 // Film adds a camera. It runs in this process, which reaches the machine's network as well as the hall's.

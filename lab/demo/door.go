@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -21,7 +22,7 @@ import (
 // Door lets browsers and players outside the emulated network in. It serves each edge under /NAME/, in plain HTTP,
 // and carries that to the edge over TLS and a shaped path. So there is one port to reach and no certificate to trust.
 //
-// Whoever asks for / gets a ticket of their own.
+// Whoever asks for / gets a ticket of their own. At /?vip it opens the restricted cameras too.
 func (d *Demo) Door() http.Handler {
 	transport := &http.Transport{
 		DialContext: d.DialLink, TLSClientConfig: &tls.Config{RootCAs: d.Authority.PhoneRoots()},
@@ -42,7 +43,11 @@ func (d *Demo) Door() http.Handler {
 
 // welcome sends a guest to the fan page on an edge that is alive.
 func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
-	ticket, err := d.Ticket()
+	var feeds rights.Set
+	if r.URL.Query().Has("vip") {
+		feeds = d.everything()
+	}
+	ticket, err := d.Ticket(feeds...)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
@@ -107,7 +112,7 @@ func (d *Demo) Console() http.Handler {
 			http.Error(w, "The console answers only as localhost.", http.StatusForbidden)
 			return
 		}
-		proxy.ServeHTTP(w, r)
+		d.asPost(proxy).ServeHTTP(w, r)
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -24,29 +26,56 @@ func (b *browser) shot(t *testing.T, name string) {
 	}
 }
 
+//suite:test takes=60s
 func TestTheConsoleDecidesWhatFansSee(t *testing.T) {
-	c := openConsole(t)
+	c := openConsole(t, demo.Camera{Name: "lounge", Title: "Lounge", Restricted: true})
 	f := c.hall.openBrowser(t)
-	f.do(t, "goto", c.hall.door)
-	f.awaitPlay(t, 1)
-	c.run(t, step{"one press puts up the slate, and the desk still sees the camera", func(t *testing.T) {
-		c.do(t, "tap", "#blackout-cameras button")
+	c.run(t, slices.Concat(c.vipSteps(f), c.draftSteps(t, f), c.blackoutSteps(f))...)
+}
+
+func (c console) vipSteps(f *browser) []step {
+	return []step{{"a ticket that names a restricted camera plays it, and its replay", func(t *testing.T) {
+		c.hall.awaitFeed(t, "lounge")
+		_, err := c.hall.Origins.Cut(t.Context(), ingest.Cut{Name: "toast", Title: "Toast", Feed: "lounge", Seconds: 4, Angles: []string{}})
+		rig.Must(t, err)
+		f.do(t, "goto", c.hall.door+"/?vip")
+		f.watch(t, "lounge")
+		f.await(t, `now.innerText === "Lounge" && replays.querySelector("img")?.naturalWidth > 0`)
+		f.awaitPlay(t, 1)
+		f.shot(t, "vip")
+	}}, {"any other is shown neither", func(t *testing.T) {
+		f.do(t, "goto", c.hall.door)
+		f.awaitPlay(t, 1)
+		if shown := eval[string](t, f, "document.body.innerText"); strings.Contains(shown, "Lounge") || strings.Contains(shown, "Toast") {
+			t.Errorf("the page says %s", shown)
+		}
+	}}}
+}
+
+func (c console) blackoutSteps(f *browser) []step {
+	return []step{{"one press puts up the slate, and the desk still sees the camera", func(t *testing.T) {
+		c.do(t, "tap", "#sign-out")
+		c.awaitWords(t, "#sign-in", "You are signed out")
+		c.signIn(t)
+		c.do(t, "eval", `replay.draft.checked = false, replay.runOn.value = "0", monitors.firstChild.click()`)
+		f.watch(t, "main")
+		c.do(t, "tap", "#blackout-cameras button:first-child")
 		f.awaitNotice(t, "Coverage is paused")
 		c.awaitWords(t, "#verdict", "blacked out: main")
 		c.await(t, `document.querySelector(".monitor.blacked-out")`)
 		rig.Eventually(t, func() error {
 			cameras, err := c.hall.Origins.Cameras(t.Context())
-			if err == nil && (len(cameras[0].OtherTakes) == 0 || len(cameras[0].Seqs) == 0) {
+			if err == nil && (len(cameras[1].OtherTakes) == 0 || len(cameras[1].Seqs) == 0) {
 				err = errors.New("the camera has not gone on as a new take")
 			}
 			return err
 		})
-		c.await(t, `/Main$/.test(monitors.innerText.trim()) && document.querySelector(".monitor video").currentTime > 0`)
+		c.await(t, `/Main$/.test(monitors.firstChild.innerText.trim()) && document.querySelector(".monitor video").currentTime > 0`)
 		f.do(t, "reload", "")
 		f.awaitNotice(t, "Coverage is paused")
 		c.shot(t, "blackout-console")
 		f.shot(t, "blackout-fan")
-	}}, step{"a cut leaves the blackout out, unless it is told not to", func(t *testing.T) {
+	}}, {"a cut leaves the blackout out, unless it is told not to", func(t *testing.T) {
 		c.cut(t, "Before")
 		c.awaitWords(t, "#replay output", "it was blacked out")
 		c.do(t, "eval", "replay.override.checked = true")
@@ -55,33 +84,29 @@ func TestTheConsoleDecidesWhatFansSee(t *testing.T) {
 		if said := eval[string](t, c.browser, "replay.querySelector('output').firstChild.innerText"); strings.Contains(said, "blacked out") {
 			t.Errorf("the desk says %s", said)
 		}
-	}}, step{"it is lifted while the console's own server is down", func(t *testing.T) {
+	}}, {"it is lifted while the console's own server is down", func(t *testing.T) {
 		rig.Must(t, c.hall.Kill("c0"))
-		rig.Must(t, c.hall.Kill("o0"))
 		c.do(t, "tap", "#lifts button:not([hidden])")
 		f.awaitPlay(t, 1)
 		f.await(t, "notice.hidden")
-	}}, step{"and ordered again for a fan who is watching", func(t *testing.T) {
+	}}, {"and ordered again for a fan who is watching", func(t *testing.T) {
 		c.do(t, "tap", "#black-out-all")
 		f.awaitNotice(t, "Coverage is paused")
 		c.awaitWords(t, "#blacked-out", "Main since")
 		c.do(t, "tap", "#lift-all")
 		f.await(t, "notice.hidden")
 		f.awaitPlay(t, 1)
-	}})
+	}}}
 }
 
-func TestAReplayOperatorCutsADraftAndApprovesIt(t *testing.T) {
-	c := openConsole(t)
-	f := c.hall.openBrowser(t)
-	f.do(t, "goto", c.hall.door)
+func (c console) draftSteps(t *testing.T, f *browser) []step {
 	dir, err := c.hall.OperatorFolder()
 	rig.Must(t, err)
 	press := func(t *testing.T, words string) {
 		c.do(t, "eval", fmt.Sprintf(`[...library.querySelectorAll("button, a")].find((b) => b.innerText === %q).click()`, words))
 	}
 	folder := t.TempDir()
-	c.run(t, step{"she signs in with a login of her own", func(t *testing.T) {
+	return []step{{"she signs in with a login of her own", func(t *testing.T) {
 		c.do(t, "eval", `logins.open = true, logins.querySelector("[name=who]").value = "Anna", logins.querySelector(".primary").click()`)
 		c.awaitWords(t, "#logins output", "anna signs in with")
 		password := eval[string](t, c.browser, `logins.querySelector("output").innerText.split(" ").pop()`)
@@ -91,7 +116,7 @@ func TestAReplayOperatorCutsADraftAndApprovesIt(t *testing.T) {
 		c.do(t, "tap", "#sign-in button")
 		c.awaitWords(t, "#who", "anna · replay")
 		c.awaitMonitor(t)
-	}}, step{"her draft runs on past the press, and fans are not offered it", func(t *testing.T) {
+	}}, {"her draft runs on past the press, and fans are not offered it", func(t *testing.T) {
 		c.do(t, "eval", `replay.draft.checked = true, replay.runOn.value = "4"`)
 		pressed := media.InstantOf(time.Now())
 		c.cut(t, "Foul")
@@ -106,16 +131,15 @@ func TestAReplayOperatorCutsADraftAndApprovesIt(t *testing.T) {
 			t.Errorf("she is shown %s", shown)
 		}
 		c.shot(t, "draft")
-	}}, step{"she approves it with a server down", func(t *testing.T) {
-		rig.Must(t, c.hall.Kill("c1"))
+	}}, {"she approves it with an origin down", func(t *testing.T) {
 		rig.Must(t, c.hall.Kill("o1"))
 		press(t, "Approve")
 		f.await(t, `replays.innerText.includes("Foul")`)
 		f.do(t, "tap", "#replays button")
 		f.awaitPlay(t, 1)
-	}}, step{"its MP4 has all of it, and comes back by a watched folder", func(t *testing.T) {
-		foul, file := c.wantOne(t, "Foul"), filepath.Join(folder, "Again.mp4")
-		rig.Must(t, exec.CommandContext(t.Context(), c.hall.Program(drill.Product), "download", foul.Name, file, "--dir", dir).Run())
+	}}, {"an MP4 has all of a replay, and comes back by a watched folder", func(t *testing.T) {
+		toast, file := c.wantOne(t, "Toast"), filepath.Join(folder, "Again.mp4")
+		rig.Must(t, exec.CommandContext(t.Context(), c.hall.Program(drill.Product), "download", toast.Name, file, "--dir", dir).Run())
 		run(t, "ffmpeg -v error -i %s -f null -", file)
 		for range 2 {
 			watch := exec.CommandContext(t.Context(), c.hall.Program(drill.Product), "watch", folder, "--quiet", "0s", "--dir", dir)
@@ -125,10 +149,10 @@ func TestAReplayOperatorCutsADraftAndApprovesIt(t *testing.T) {
 			for lines := bufio.NewScanner(said); lines.Scan() && !strings.Contains(lines.Text(), `"Again"`); {
 			}
 		}
-		if again := c.wantOne(t, "Again"); max(again.LengthMs-foul.LengthMs, foul.LengthMs-again.LengthMs) > 400 {
-			t.Errorf("%d ms have become %d", foul.LengthMs, again.LengthMs)
+		if again := c.wantOne(t, "Again"); max(again.LengthMs-toast.LengthMs, toast.LengthMs-again.LengthMs) > 400 {
+			t.Errorf("%d ms have become %d", toast.LengthMs, again.LengthMs)
 		}
-	}}, step{"the log says who did what", func(t *testing.T) {
+	}}, {"the log says who did what", func(t *testing.T) {
 		all, err := c.hall.Origins.Actions(t.Context())
 		rig.Must(t, err)
 		var got []string
@@ -140,5 +164,5 @@ func TestAReplayOperatorCutsADraftAndApprovesIt(t *testing.T) {
 				t.Errorf("it has %q, and not %s", got, want)
 			}
 		}
-	}})
+	}}}
 }

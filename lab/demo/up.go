@@ -57,7 +57,7 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	if err != nil {
 		return unlessEnded(ctx, err)
 	}
-	fmt.Fprintf(say, "Starting 3 controllers, 2 origins, %d edges, %d links, 2 cameras and %d fans.\n", edges, links, o.Fans)
+	fmt.Fprintf(say, "Starting 3 controllers, 2 origins, %d edges, %d links, 3 cameras and %d fans.\n", edges, links, o.Fans)
 	d, err := Open(ctx, config)
 	if err != nil {
 		return unlessEnded(ctx, err)
@@ -138,7 +138,11 @@ func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
 	if err == nil && second.Clip == "" {
 		second.Clip, err = kept.pattern(ctx)
 	}
-	config.Cameras = []Camera{first, second}
+	lounge := Camera{Name: "lounge", Title: "VIP only", Restricted: true}
+	if err == nil {
+		lounge.Clip, err = kept.pattern(ctx)
+	}
+	config.Cameras = []Camera{first, second, lounge}
 	return config, err
 }
 
@@ -167,6 +171,10 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
+	drop, err := d.watchFolder(operator)
+	if err != nil {
+		return err
+	}
 	port := strconv.Itoa(door.Port)
 	here, outside := "http://"+net.JoinHostPort("localhost", port), "http://"+net.JoinHostPort(door.IP.String(), port)
 	if door.IP.IsUnspecified() {
@@ -186,16 +194,21 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	fmt.Fprintf(say, `
   Watch        %s
   On a phone   %s
-  Console      http://localhost:%d  can kill the leader, or an edge.
+  Console      http://localhost:%d  can black out a camera, or kill the leader or an edge.
   Commands     %[7]s status --dir %[9]s
+
+  Rights and replays:
+    %[1]s/?vip  has a ticket that opens one more camera.
+    http://localhost:%[3]d/?as=replay  is the console of a replay operator, and ?as=draft of one whose cuts need approval.
+    Copy a video into %[10]s and it becomes a replay.
 
   Other players need a ticket:
     TICKET=%[4]s
-    ffplay %s/hls/$TICKET/%s/index.m3u8
-    %s gateway --ticket $TICKET %[5]s
+    ffplay %[5]s/hls/$TICKET/%[6]s/index.m3u8
+    %[7]s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.
-`, here, phone, console.Port, ticket, edge, mainCamera, d.Program(drill.Product), d.Dir, operator)
+`, here, phone, console.Port, ticket, edge, mainCamera, d.Program(drill.Product), d.Dir, operator, drop)
 	return nil
 }
 
