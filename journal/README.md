@@ -40,7 +40,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What messages cost on the air](cost-of-messages-on-air.md): 12% of a narrow radio and 25% of a wide one, in ns-3, and what gathering writes gained.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
-- [The dial storm](dial-storm.md): why the full hall fell over when an edge died, and why phones now dial later.
+- [The dial storm](dial-storm.md): why the full hall fell over when an edge died, and why phones now dial later. Its limit of one handshake for each tick is replaced.
+- [A storm of reconnections](reconnection-storm.md): a reset was taken for a failed edge, and held handshakes brought more dials.
 - [The roofline](roofline.md): what a Gbit/s costs on edges, the floors of cost and wait, short trains, and a machine that stands still.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
@@ -101,6 +102,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## From camera to link
 
+- [Commentaries and captions](commentaries.md): why a change of sound is a seek, and why stock variants are silent when there are several.
 - [Tracks](tracks.md): rungs, sound and captions apart, a take's own part length, and why sound rides in the picture's piece.
 - [The encoder's outbox](outbox.md): footage that slow origins have not taken is kept, and the hole is filled after the newest.
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.

@@ -33,7 +33,7 @@ Rung 0 is required, since all of the system falls back to it. A take with no pic
 The picture's header names the take's side tracks, so an edge cannot leave the sound out unnoticed.
 
 Players get one stream with two tracks: the rung's init segment joined with the sound's, then the sound's chunk and the picture's. So the page keeps one source buffer, and stock players one playlist. The origin signs the joined init segment.
-Stock players therefore have only the first sound, until the ladder has `EXT-X-MEDIA`.
+[Commentaries and captions](commentaries.md) has how players pick the others.
 
 **A rung with its sound inside stays legal.** Old replays and other makers' encoders have it. It is simply a take with no side tracks, and takes the same path. Splitting stored replays would have rewritten every byte, for nothing that a fan can hear.
 

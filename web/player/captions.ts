@@ -30,7 +30,7 @@ export class Captions {
   constructor(video: HTMLVideoElement) {
     this.track = video.addTextTrack("captions");
     this.show(true);
-    video.addEventListener("emptied", () => this.keep(0));
+    video.addEventListener("emptied", () => this.clear());
     video.addEventListener("kestrelcaptions", (event) => this.add(...(event as CustomEvent<[Bytes, number]>).detail));
   }
 
@@ -49,6 +49,14 @@ export class Captions {
       cue.endTime = zeroS + toS;
     }
     this.keep(KEPT_CUES);
+  }
+
+  /** Chromium goes on drawing a cue that was on the screen when the source changed, unless its track is disabled meanwhile. */
+  private clear(): void {
+    const { mode } = this.track;
+    this.track.mode = "disabled";
+    this.keep(0);
+    this.track.mode = mode;
   }
 
   private keep(newest: number): void {
