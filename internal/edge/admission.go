@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
@@ -47,7 +46,7 @@ const (
 
 	// visitsPerSecond is how many dials are given back to connections that ask for a page or a list, as a crowd behind one
 	// router does. That is a fifth of the handshakes that a link lets begin, so one address cannot keep others waiting for theirs.
-	visitsPerSecond = handshakesPerTick * int(time.Second/core.TickEvery) / 5
+	visitsPerSecond = int(time.Second/handshakeTime) / 5
 
 	// handshakeBytes are paid for with the dial.
 	handshakeBytes = 6 << 10

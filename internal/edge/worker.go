@@ -111,6 +111,7 @@ func (w *worker) run(ctx context.Context) {
 	ticker := time.NewTicker(core.TickEvery)
 	defer ticker.Stop()
 	var settled *venue.Venue
+	var ticked time.Duration
 	for every, slot, over := core.TickEvery, w.now()/plan.Slot, false; !over; loop.Turn() {
 		<-ticker.C
 		var slots []endedSlot
@@ -131,7 +132,8 @@ func (w *worker) run(ctx context.Context) {
 			slots = w.tick()
 			took := w.now() - began
 			w.core.Governor.Took(took)
-			w.handshakes.allow()
+			w.handshakes.allow(began - ticked)
+			ticked = began
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
 			if next := w.core.Governor.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next
