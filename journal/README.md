@@ -123,6 +123,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
 - [Angles](angles.md): encoders date their pictures, each angle is a replay of its own, and the origin makes the small picture.
 - [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.
+- [Blackouts and rights](rights.md): a blackout is a cutoff that hides, and that encoders carry; one gate holds clients to their tickets; logins and a watched folder store nothing.
 
 ## Running a venue
 

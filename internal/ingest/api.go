@@ -121,6 +121,8 @@ type Status struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
+	// Camera is the title of the camera that a replay was cut from.
+	Camera string `json:"camera,omitempty"`
 	// These are of its media.Try, by which the takes are known that origins made of one cut while they were apart.
 	CutKey   string        `json:"cut_key,omitempty"`
 	CutFrom  media.Instant `json:"cut_from,omitempty"`

@@ -22,6 +22,8 @@ const (
 // Verdict is a Status in a few words. The API, the console and the terminal all show this one.
 type Verdict struct {
 	Level Level `json:"level"`
+	// Headline says what fans get. It is empty while that is not known.
+	Headline string `json:"headline"`
 	// Lead says who makes the plans.
 	Lead string `json:"lead"`
 	// Troubles has all that is wrong, with what fans feel first. Only a Good verdict says that all is well.
@@ -39,6 +41,7 @@ func (s Status) Judge() Verdict {
 	if s.HallUnknown != "" {
 		v.add(Unknown, "viewers and links are not known yet: %s", s.HallUnknown)
 	} else {
+		v.Headline = s.headline()
 		v.judgeViewers(s.Viewers)
 		v.judgeEdges(s.Edges)
 		v.judgeLinks(s.Links)
@@ -63,6 +66,27 @@ func (s Status) Judge() Verdict {
 		v.add(Warn, "certificates are outside their dates")
 	}
 	return v
+}
+
+func (s Status) headline() string {
+	var fans, kbps int
+	for rung, count := range s.Viewers.ByRung[:min(len(s.Viewers.ByRung), len(s.Ladder))] {
+		fans, kbps = fans+count, kbps+count*int(s.Ladder[rung])
+	}
+	words := fmt.Sprintf("%d fans are watching", s.Viewers.Total)
+	switch s.Viewers.Total {
+	case 0:
+		return "Nobody is watching"
+	case 1:
+		words = "1 fan is watching"
+	}
+	if fans > 0 {
+		words += fmt.Sprintf(" at %.1f Mbit/s", float64(kbps)/float64(fans)/1000)
+	}
+	if s.Viewers.BehindMs > 0 {
+		words += fmt.Sprintf(", %.1f s behind the camera", float64(s.Viewers.BehindMs)/1000)
+	}
+	return words
 }
 
 var severity = map[Level]int{Good: 0, Warn: 1, Unknown: 2, Bad: 3}

@@ -290,7 +290,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	if n := len(s.Dates); s.Kind == media.Live && n > 0 {
 		status.CaptureTimes = map[bool]string{true: ingest.TimesStated, false: ingest.TimesByArrival}[s.Dates[n-1].Stated]
 	}
-	status.BlackedOutFrom = s.BlackedOutFrom
+	status.BlackedOutFrom, status.Camera = s.BlackedOutFrom, s.Shot.Camera
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
 	}

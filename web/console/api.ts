@@ -63,7 +63,7 @@ export interface Status {
   drains_unknown?: string;
   /** Why changes act, but are not yet confirmed. */
   unconfirmed?: string;
-  verdict: { level: "good" | "warn" | "bad" | "unknown"; lead: string; troubles: string[] };
+  verdict: { level: "good" | "warn" | "bad" | "unknown"; headline: string; lead: string; troubles: string[] };
   slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number; unconfirmed?: boolean };
   viewers: {
     total: number;

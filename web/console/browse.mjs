@@ -115,7 +115,10 @@ await page.route(/status$/, (route) => route.abort());
 await sees("c0 does not answer, so these figures are old");
 await page.getByRole("link", { name: "c1" }).waitFor();
 await page.unroute(/status$/);
-await sees("c0 leads epoch 3");
+await page
+  .locator("#verdict")
+  .getByText(/fans are watching at [\d.]+ Mbit\/s/)
+  .waitFor();
 
 await press("Sign out");
 await page.getByLabel("Password").waitFor();

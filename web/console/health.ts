@@ -14,9 +14,15 @@ function row(role: string, node: Health): HTMLElement {
 }
 
 export function showHealth(s: Status) {
-  const { level, lead, troubles } = s.verdict;
+  const { level, headline, lead, troubles } = s.verdict;
+  const led = s.leader && !s.leader_unknown; // who leads is then only for the engineers
   say(find("#venue"), s.venue);
-  say(find("#verdict"), [lead, ...(level === "good" ? ["all is well"] : troubles)].join(" · "), level);
+  say(
+    find("#verdict"),
+    [headline, !led && lead, ...(level === "good" ? ["all is well"] : troubles)].filter(Boolean).join(" · "),
+    level,
+  );
+  say(find("#lead"), led ? `${lead}.` : "");
   find("#nodes table").replaceChildren(
     ...s.controllers.map((node) => row("controller", node)),
     ...s.origins.map((node) => row("origin", node)),

@@ -1,6 +1,7 @@
 // The fan page. It is opened at the venue's address, with or without #ticket=TICKET, and plays the first camera that is on the air without a tap.
 import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
+import { claimsOf } from "../player/seal";
 import { showBrand } from "./brand";
 import {
   CameraChoice,
@@ -328,6 +329,7 @@ async function start(ticket: string): Promise<void> {
     return void setTimeout(start, RETRY_MS, ticket);
   }
   showBrand(screen.venue);
+  setText("subject", String(claimsOf(ticket).sub));
   wireVideo();
   wireControls(viewing);
   holdPictures(video, byID("still"));

@@ -15,7 +15,7 @@ const secretOf = (ticket: string) => ticket.slice(0, Math.max(0, ticket.indexOf(
 export const tokenOf = (ticket: string) => ticket.slice(ticket.indexOf(SECRET_END) + 1);
 
 /** Nothing of them is checked. A damaged ticket has none. */
-export function claimsOf(ticket: string): { exp?: number; kestrel_feeds?: unknown } {
+export function claimsOf(ticket: string): { sub?: string; exp?: number; kestrel_feeds?: unknown } {
   try {
     return { ...JSON.parse(atob(ticket.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) };
   } catch {

@@ -1,8 +1,10 @@
 package counter
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -99,6 +101,12 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		}
 	}
 	asking.Wait()
+	titles := map[string]ingest.Status{} // an angle goes by its lead's newest
+	for _, s := range slices.Concat(lists...) {
+		if s.Retitled >= titles[s.FullName].Retitled {
+			titles[s.FullName] = s
+		}
+	}
 	for _, s := range slices.Concat(lists...) {
 		if s.Retitled < o.retitled[s.FullName] {
 			continue
@@ -108,6 +116,8 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		label := audience.Label{Name: media.ParseID(s.FullName).Feed, Title: s.Title, Kind: "replay"}
 		if s.Length == 0 {
 			label.Kind = "camera"
+		} else if s.AngleOf != "" {
+			label.Title = fmt.Sprintf("%s (%s)", cmp.Or(titles[s.AngleOf].Title, s.Title, media.ParseID(s.AngleOf).Feed), s.Camera)
 		}
 		o.feeds[plan.KeyOf(label.Name)] = label
 	}

@@ -34,10 +34,13 @@ var Formats = map[string]Format{
 const shownRows = 12
 
 func heading(r audience.Report) string {
-	if r.Event.Started.IsZero() {
+	name, from := cmp.Or(r.Event.Title, fmt.Sprint("event ", r.Event.Number)), r.Event.Started
+	if from.IsZero() && len(r.Periods) == 0 {
 		return r.Venue
+	} else if from.IsZero() {
+		name, from = "before the first event", r.Periods[0].From
 	}
-	return fmt.Sprintf("%s: %s, from %s", r.Venue, cmp.Or(r.Event.Title, "an event"), r.Event.Started.Local().Format("2 Jan 2006 15:04 MST"))
+	return fmt.Sprintf("%s: %s, from %s", r.Venue, name, from.Local().Format("2 Jan 2006 15:04 MST"))
 }
 
 func writeText(out io.Writer, r audience.Report) error {
