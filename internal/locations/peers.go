@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,6 +18,9 @@ import (
 )
 
 // Each edge keeps asking every other for what has changed. So one that restarts, or that the locator cannot reach, soon knows what they do.
+//
+// Each table has nearly all of every other's, so an edge that is far behind catches up with one at a time. Having done so, it has all that this one
+// had of the others, and goes on with them from that one's cursors.
 
 const (
 	askEvery   = plan.Slot
@@ -33,6 +37,8 @@ const (
 type changes struct {
 	cursor
 	News []locator.News
+	// Cursors are its own, by the other edges' addresses. Only an answer that has all its changes has them, and only if they were asked for.
+	Cursors map[string]cursor `json:",omitempty"`
 }
 
 // cursor is how much of another edge's table this one has.
@@ -43,16 +49,21 @@ type cursor struct {
 
 func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
-	if r.FormValue("life") != s.life {
+	answer := changes{cursor: cursor{Life: s.life}}
+	s.mu.RLock()
+	if r.FormValue("life") != s.life || after > s.table.Version() {
 		after = 0
 	}
-	answer := changes{cursor: cursor{Life: s.life}}
+	if r.FormValue("cursors") != "" { // first, so that the changes have all that they stand for
+		answer.Cursors = maps.Clone(s.cursors)
+	}
+	s.mu.RUnlock()
 	if answer.News, answer.Version = s.changesAfter(after, oldestChanges); len(answer.News) >= oldestChanges {
 		s.mu.RLock()
 		version := s.table.Version()
 		s.mu.RUnlock()
 		newest, _ := s.changesAfter(max(answer.Version, version-newestChanges), newestChanges)
-		answer.News = append(answer.News, newest...)
+		answer.News, answer.Cursors = append(answer.News, newest...), nil
 	}
 	_ = json.NewEncoder(w).Encode(answer)
 }
@@ -72,26 +83,20 @@ func (s *Server) changesAfter(after uint64, most int) ([]locator.News, uint64) {
 	})
 }
 
-// peer is another edge.
-type peer struct {
-	asking sync.Mutex // guards cursor
-	cursor cursor
-}
-
 // Run learns from the other edges until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	client, peers, sweepAt := clientOf(s.node), map[string]*peer{}, time.Now()
+	client, asking, sweepAt := clientOf(s.node), map[string]*sync.Mutex{}, time.Now()
 	for more := true; more; more = sleep.For(ctx, askEvery) {
 		for _, e := range s.node.Venue().Edges {
-			if peers[e.Address] == nil {
-				peers[e.Address] = &peer{}
+			if asking[e.Address] == nil {
+				asking[e.Address] = &sync.Mutex{}
 			}
-			if p := peers[e.Address]; e.Name != s.node.Name && s.node.Topology().HasRadios() && p.asking.TryLock() {
+			if turn := asking[e.Address]; e.Name != s.node.Name && s.node.Topology().HasRadios() && turn.TryLock() {
 				calls.Go(func() {
-					defer p.asking.Unlock()
-					p.cursor = s.catchUp(ctx, client, e.Address, p.cursor)
+					defer turn.Unlock()
+					s.catchUp(ctx, client, e.Address)
 				})
 			}
 		}
@@ -104,19 +109,35 @@ func (s *Server) Run(ctx context.Context) {
 	}
 }
 
-func (s *Server) catchUp(ctx context.Context, client *http.Client, address string, at cursor) cursor {
+// catchUp must not be called twice at once with one address.
+func (s *Server) catchUp(ctx context.Context, client *http.Client, address string) {
 	const mostAnswers = 2 * locator.Most / mostChanges // a whole table, so that no edge can keep another asking without a pause
-	for i, more := 0, true; more && i < mostAnswers; i++ {
-		at, more = s.ask(ctx, client, address, at)
+	s.mu.RLock()
+	behind := s.behind[address]
+	s.mu.RUnlock()
+	if !behind && !s.ask(ctx, client, address) || !s.catchingUp.TryLock() {
+		return
 	}
-	return at
+	defer s.catchingUp.Unlock()
+	for i := 0; i < mostAnswers && s.ask(ctx, client, address); i++ {
+	}
 }
 
-func (s *Server) ask(ctx context.Context, client *http.Client, address string, from cursor) (_ cursor, more bool) {
+// ask takes in one answer, and tells whether there is more.
+func (s *Server) ask(ctx context.Context, client *http.Client, address string) (more bool) {
+	s.mu.RLock()
+	from, behind := s.cursors[address], s.behind[address]
+	s.mu.RUnlock()
 	var answer changes
 	query := url.Values{"life": {from.Life}, "after": {fmt.Sprint(from.Version)}}
+	if behind {
+		query.Set("cursors", "1")
+	}
 	if httpcall.Get(ctx, client, "https://"+address+URL+"?"+query.Encode(), mostChangesBytes, &answer) != nil {
-		return from, false // the controllers tell of an edge that is away
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.behind, address) // or an edge that hangs would hold up every catching up
+		return false              // the controllers tell of an edge that is away
 	}
 	now := time.Now()
 	for _, news := range answer.News {
@@ -125,5 +146,13 @@ func (s *Server) ask(ctx context.Context, client *http.Client, address string, f
 			_ = s.tell(now, news) // the locator is told if the table is full
 		}
 	}
-	return answer.cursor, len(answer.News) >= oldestChanges
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cursors[address], s.behind[address] = answer.cursor, len(answer.News) >= oldestChanges
+	for other, theirs := range answer.Cursors {
+		if own := s.cursors[other]; s.behind[other] && own.Life == theirs.Life && own.Version < theirs.Version {
+			s.cursors[other] = theirs
+		}
+	}
+	return s.behind[address]
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func caughtUpWith(t *testing.T, s *Server) *Server {
 	peer := httptest.NewTLSServer(http.HandlerFunc(s.serveChanges))
 	defer peer.Close()
 	other := NewServer(nil)
-	other.catchUp(t.Context(), peer.Client(), peer.Listener.Addr().String(), cursor{})
+	other.catchUp(t.Context(), peer.Client(), peer.Listener.Addr().String())
 	return other
 }
 
@@ -68,18 +69,61 @@ func TestANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
 	peer := httptest.NewTLSServer(http.HandlerFunc(s.serveChanges))
 	defer peer.Close()
 	place(50_000)
-	for at, more := (cursor{}), true; more; {
+	for more := true; more; {
 		place(1)
 		fresh := address
 		place(250)
-		if at, more = other.ask(t.Context(), peer.Client(), peer.Listener.Addr().String(), at); !other.Find(fresh).Known {
-			t.Fatalf("the answer that goes up to version %d lacks a new place", at.Version)
+		if more = other.ask(t.Context(), peer.Client(), peer.Listener.Addr().String()); !other.Find(fresh).Known {
+			t.Fatalf("the answer that goes up to %v lacks a new place", other.cursors)
 		}
 	}
 	for ; address != netip.MustParseAddr("10.0.0.0"); address = address.Prev() {
 		if !other.Find(address).Known {
 			t.Fatalf("%v was passed over", address)
 		}
+	}
+}
+
+func TestAnEdgeThatRestartsTakesAStadiumFromOneOtherAndOnlyTheRestFromEach(t *testing.T) {
+	const edges, stations = 3, 3 * mostChanges
+	var client *http.Client
+	var answers atomic.Int64
+	others, now := map[string]*Server{}, time.Now()
+	place := func(s *Server, i int) netip.Addr {
+		address := netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})
+		_ = s.tell(now, locator.News{Address: address, Place: &locator.Place{Known: true}, Since: now})
+		return address
+	}
+	for range edges {
+		s := NewServer(nil)
+		for i := range stations {
+			place(s, i)
+		}
+		peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { answers.Add(1); s.serveChanges(w, r) }))
+		defer peer.Close()
+		client, others[peer.Listener.Addr().String()] = peer.Client(), s
+	}
+	own := []netip.Addr{place(NewServer(nil), stations-1)}
+	for address, s := range others {
+		for _, other := range others {
+			other.cursors[address] = cursor{s.life, s.table.Version()}
+		}
+		own = append(own, place(s, stations+len(own))) // no other has heard of it
+	}
+	restarted := NewServer(nil)
+	for address := range others {
+		restarted.ask(t.Context(), client, address)
+	}
+	for address := range others {
+		restarted.catchUp(t.Context(), client, address)
+	}
+	for _, address := range own {
+		if !restarted.Find(address).Known {
+			t.Errorf("it lacks %v", address)
+		}
+	}
+	if whole := int64(1 + stations/oldestChanges); answers.Load() != whole+2*(edges-1) {
+		t.Errorf("it took %d answers, and one table has %d", answers.Load(), whole)
 	}
 }
 

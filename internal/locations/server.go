@@ -19,13 +19,18 @@ type Server struct {
 	node *node.Node
 	life string // tells this table's versions from an earlier one's
 
-	mu    sync.RWMutex // guards table
+	catchingUp sync.Mutex // is held while it asks another edge for one answer after another
+
+	mu    sync.RWMutex // guards the rest
 	table *locator.Table
+	// These are by the other edges' addresses. It is behind one whose last answer could not have all.
+	cursors map[string]cursor
+	behind  map[string]bool
 }
 
 // NewServer knows nothing.
 func NewServer(n *node.Node) *Server {
-	return &Server{node: n, life: rand.Text(), table: locator.New()}
+	return &Server{node: n, life: rand.Text(), table: locator.New(), cursors: map[string]cursor{}, behind: map[string]bool{}}
 }
 
 // Find tells where an address is.
