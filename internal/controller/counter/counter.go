@@ -35,6 +35,10 @@ const (
 	lastSaveTime = 2 * time.Second
 	// Reading and saving the ledger are each followed by a rest of restFactor times as long, so a stadium's are done less often than a hall's.
 	restFactor = 50
+	// That rest is cut short, so that figures stay fresh, but never to under leastRestFactor times as long.
+	leastRestFactor = 5
+	// A ledger of manyFans takes most of a second to read, so a Summary does not wait for that.
+	manyFans = 50_000
 )
 
 // ErrNoEvent means that no report is kept of the event that was asked for.
@@ -67,7 +71,10 @@ type Counter struct {
 	catching sync.Mutex       // is held while counts are fetched, so that many callers fetch once
 	merged   map[source]merge // is guarded by catching
 
-	lastMarks atomic.Pointer[marks]
+	lastMarks   atomic.Pointer[marks]
+	lastSummary atomic.Pointer[audience.Report]
+	summing     atomic.Bool  // the next is being made
+	fans        atomic.Int64 // that the ledger has
 
 	started time.Time
 	queueMu sync.Mutex // guards these
@@ -80,10 +87,10 @@ type Counter struct {
 	ledger *audience.Ledger
 	// over has the events that have left the ledger, by their starts.
 	over map[media.Instant]*audience.Count
-	// read has the ledger's events as they were last read, which serves brief reports until readUntil.
-	read      []*audience.Count
-	readUntil time.Time
-	round     time.Time // when the round began
+	// read has the ledger's events as they were last read, which serves brief reports until readUntil. A merge brings that forward to restUntil.
+	read                 []*audience.Count
+	readUntil, restUntil time.Time
+	round                time.Time // when the round began
 }
 
 type arrival struct {
@@ -195,6 +202,7 @@ func (c *Counter) take(queue []arrival, event datedEvent, v audience.Venue) {
 			c.ledger.Take(a.at.Add(-t.Age), t, v)
 		}
 	}
+	c.fans.Store(int64(c.ledger.Fans()))
 }
 
 // unlocated stands for all the links that are no radio's.
@@ -217,7 +225,11 @@ func joinLinks(queue []arrival, network *topology.Topology) {
 func (c *Counter) counts(stale bool) []*audience.Count {
 	if now := time.Now(); !stale || !now.Before(c.readUntil) || c.read[len(c.read)-1].Event != c.ledger.Event() {
 		c.read = c.ledger.Counts(now)
-		c.readUntil = now.Add(min(restFactor*time.Since(now), mergeEvery/2))
+		took := time.Since(now)
+		if c.restUntil = now; c.ledger.Fans() >= manyFans {
+			c.restUntil = now.Add((1 + leastRestFactor) * took)
+		}
+		c.readUntil = now.Add(max(min(restFactor*took, mergeEvery/2), c.restUntil.Sub(now)))
 	}
 	all := maps.Clone(c.over)
 	for _, count := range c.read {
@@ -226,9 +238,24 @@ func (c *Counter) counts(stale bool) []*audience.Count {
 	return slices.SortedFunc(maps.Values(all), func(a, b *audience.Count) int { return a.Event.Started.Compare(b.Event.Started) })
 }
 
-// Summary is this controller's own of the current event, and so may be incomplete.
+// Summary is this controller's own of the current event, and so may be incomplete. In a stadium it is the one that the call before began.
 func (c *Counter) Summary() audience.Report {
+	last := c.lastSummary.Load()
+	if c.fans.Load() < manyFans || last == nil {
+		return c.sumUp()
+	}
+	if c.summing.CompareAndSwap(false, true) {
+		go func() {
+			defer c.summing.Store(false)
+			c.sumUp()
+		}()
+	}
+	return *last
+}
+
+func (c *Counter) sumUp() audience.Report {
 	r, _ := c.render(Back(0), true, nil) // there is always a current one
+	c.lastSummary.Store(&r)
 	return r
 }
 

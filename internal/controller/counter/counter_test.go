@@ -55,6 +55,25 @@ func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 	}
 }
 
+func TestAStadiumsSummaryDoesNotWaitForTheLedger(t *testing.T) {
+	c := counting(match)
+	c.Summary()
+	crowd := arrival{at: kickOff.Add(time.Second)}
+	for viewer := range plan.ViewerID(manyFans) {
+		crowd.tallies = append(crowd.tallies, plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{500}}}})
+	}
+	c.hear([]arrival{crowd}, match)
+	c.mu.Lock() // as a merge does
+	stale := c.Summary()
+	c.mu.Unlock()
+	for c.summing.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	if fresh := c.Summary(); stale.All.Fans != 0 || fresh.All.Fans != manyFans {
+		t.Errorf("one summary has %d fans, and the next %d", stale.All.Fans, fresh.All.Fans)
+	}
+}
+
 func TestAFaultAcrossANewEventChangesNeitherReport(t *testing.T) {
 	for name, fault := range map[string]func(c *Counter){
 		"paused": func(c *Counter) {

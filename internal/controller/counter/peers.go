@@ -111,7 +111,7 @@ func (c *Counter) adopt(count *audience.Count) {
 	if c.keep(c.ledger.Merge(audience.Open(count))...); c.ledger.Rounds() > rounds {
 		c.round = time.Time{} // another has ended it
 	}
-	c.readUntil = time.Time{}
+	c.readUntil = c.restUntil
 }
 
 // keep takes the counts of events that are over. It needs mu.

@@ -103,6 +103,9 @@ func (l *Ledger) Covers(event media.Event) bool {
 	return !event.Started.Before(l.counts[0].Event.Started)
 }
 
+// Fans counts those of whom it has anything.
+func (l *Ledger) Fans() int { return len(l.newest().Fans) }
+
 // Changes rises whenever it gains a fact.
 func (l *Ledger) Changes() int64 { return l.changes }
 

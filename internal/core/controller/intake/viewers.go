@@ -159,7 +159,7 @@ func (in *Intake) givesWay(e *entry, r plan.Report, via *Link) bool {
 	}
 	holder := in.word(e.via)
 	better := !via.Draining && (holder.Draining || holder.Unsupplied && !via.Unsupplied)
-	return e.report.Phase == plan.Idle || holder.Gone || better || in.lastBatch-e.sent > keptFor
+	return e.report.Phase == plan.Idle || holder.Gone || better || in.lastBatch-e.sent > keptFor+time.Duration(e.gap)*plan.Slot
 }
 
 // outlastStops takes from a newer report the news that a path has only just gone down.
