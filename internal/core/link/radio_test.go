@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -137,12 +138,12 @@ func TestARadioQueuesLessWhileAPhoneThatUsesEveryTurnFallsBehind(t *testing.T) {
 }
 
 // A segment that begins again at a lower rung is due at once, though the phone has the rest of the last one in hand.
-func TestOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
+func TestOneLatePathIsToldNoLessThanItsFloor(t *testing.T) {
 	t.Parallel()
 	b := radioBench(t)
 	b.govern(1, 3)
 	e := b.open(0).ask(1, 3, 2*time.Second)
-	if e.trickle(3 * time.Second); e.status().Ceiling != proto.CeilingAt(2) || e.status().Granted.Grant.Floor() != 2 {
+	if e.trickle(3 * time.Second); e.status().Ceiling < proto.CeilingAt(2) || e.status().Granted.Grant.Floor() != 2 {
 		t.Errorf("its ceiling is %v, and its grant %+v", e.status().Ceiling, e.status().Granted.Grant)
 	}
 }
@@ -180,5 +181,73 @@ func TestAPathThatHasCaughtUpIsNoLongerCalledWeak(t *testing.T) {
 	}
 	if e.trickle(600 * ms); e.status().PathKbps < 160_000/8 {
 		t.Errorf("once it has caught up, it is told %v kbit/s", e.status().PathKbps)
+	}
+}
+
+// Five phones fall silent with time in hand, as when their radio dies and they roam onto its neighbours.
+func TestPhonesWhoseRadioFallsSilentAreToldTheLowestRung(t *testing.T) {
+	t.Parallel()
+	for silent, lowest := range map[int]bool{5: true, 4: false} {
+		b := radioBench(t)
+		b.govern(5, 1)
+		var ears []*ear
+		for id := range plan.ViewerID(5) {
+			ears = append(ears, b.open(id))
+		}
+		b.wait(100 * ms)
+		for i, e := range ears {
+			e.ask(1, 1, 5*time.Second).manual = i < silent
+		}
+		if b.wait(1500 * ms); (ears[0].status().Ceiling == 0) != lowest {
+			t.Errorf("with %d phones silent, the ceiling of one is %v", silent, ears[0].status().Ceiling)
+		}
+	}
+}
+
+// Six phones acknowledge nothing more, so all that they are sent is the radio's queue.
+func TestARadioQueuesMoreOnceItsFansRunDry(t *testing.T) {
+	t.Parallel()
+	queued := func(due time.Duration) int {
+		b := radioBench(t)
+		b.govern(30, 4)
+		var ears []*ear
+		for id := range plan.ViewerID(30) {
+			ears = append(ears, b.open(id).ask(0, 0, time.Second))
+		}
+		b.wait(3 * time.Second)
+		before := videoOf(ears)
+		for _, e := range ears {
+			e.wants.Wishes, e.manual = nil, true
+			e.ask(1, 4, due)
+		}
+		b.wait(100 * ms)
+		return videoOf(ears) - before
+	}
+	if dry, full := queued(400*ms), queued(2*time.Second); full == 0 || dry < 2*full {
+		t.Errorf("%d bytes are queued for fans who are running dry, and %d for those who are not", dry, full)
+	}
+}
+
+// The weak phone needs a twentieth of the radio, and its first part is due at once.
+func TestAPhoneThatTapsWaitsBehindAFanWhoIsRunningDry(t *testing.T) {
+	t.Parallel()
+	for due, yields := range map[time.Duration]bool{250 * ms: true, 900 * ms: false} {
+		b := radioBench(t)
+		b.govern(2, 4)
+		seated, weak := b.open(0).ask(0, 0, time.Second), b.open(1)
+		weak.path.TellSolo(16_000)
+		b.wait(3 * time.Second)
+		seated.wants.Wishes, seated.deaf, seated.unacked = nil, true, 1
+		seated.ask(1, 4, due+200*ms)
+		b.wait(200 * ms)
+		seated.deaf, seated.unacked = false, 0
+		weak.tap("main", 0)
+		for _, p := range b.Polls(b.now + time.Second) {
+			b.Polled(b.now, p, pathrate.Reading{})
+		}
+		sends := b.Advance(b.now + link.TickEvery).Sends
+		if first := sends[slices.IndexFunc(sends, func(s link.Send) bool { return s.Bytes > 1000 })]; (first.Path == seated.path) != yields {
+			t.Errorf("with the seated fan due in %v, viewer %d is first", due, first.Path.Viewer())
+		}
 	}
 }

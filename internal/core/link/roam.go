@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/ceiling"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -41,6 +40,7 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 	roamed := !p.link.settings.Unlocated && !l.settings.Unlocated // otherwise only the news has changed
 	if roamed {
 		v.roamerUntil = now + roamerLife
+		v.Unsettle(now + roamSettles)
 		v.Seat.Roamed(&p.viewer.Seat)
 	}
 	l.admission.Entitle(now, v)
@@ -60,8 +60,12 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 // News of a roam is seconds late. Meanwhile the phone's last link sends it a high rung over this radio, which takes that for other traffic. When a
 // crowd gathers, it would turn watchers away for traffic that ends as each phone is located. So that time still counts for places.
 
-// roamerLife is how long a phone counts as a roamer.
-const roamerLife = 3 * plan.SegmentTime
+const (
+	// roamerLife is how long a phone counts as a roamer, and roamerAir about what it takes meanwhile: an equal turn beside a dozen others, for half of that time.
+	roamerLife, roamerAir = 3 * plan.SegmentTime, plan.AllAir / 25
+	// Promise 5 covers a fan again 10 s after a tap or a roam. These leave a segment for the phone to hear of that, and 3 s for the locator.
+	tapSettles, roamSettles = 8 * time.Second, 5 * time.Second
+)
 
 // noteRoamer finds one that has come from another edge: it is playing by its first report.
 func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
@@ -74,7 +78,7 @@ func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
 func (l *Link) roamersAir(now time.Duration) (air plan.Air) {
 	for _, p := range l.paths {
 		if now < p.viewer.roamerUntil && p.sched.Oldest {
-			air += ceiling.RoamerAir
+			air += roamerAir
 		}
 	}
 	return min(air, l.settings.Air-l.estimator.Radio.Usual())

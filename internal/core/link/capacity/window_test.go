@@ -69,6 +69,18 @@ func TestAStuckPathShortensTheQueueAndLeavesTheLinkBusy(t *testing.T) {
 	}
 }
 
+// A phone has left for another radio, and its solo rate is then found to be a twentieth of what it was.
+func TestAStuckPathWhoseBytesGrowDearerDoesNotShutTheWindow(t *testing.T) {
+	p, stuck := pipe{Window: New(0, declared), roundTrip: 8 * ms}, &Flow{}
+	p.run(2*time.Second, declared)
+	p.Wrote(p.now, stuck, 10*ms, p.roundTrip)
+	p.run(time.Second/2, declared)
+	p.Polled(p.now, stuck, 0, 200*ms, p.roundTrip)
+	if used, _ := p.run(time.Second, declared); used < declared*9/10 {
+		t.Errorf("it uses %d", used)
+	}
+}
+
 func TestALinkThatWasDeadIsSoonTakenAtItsWordAgain(t *testing.T) {
 	p := pipe{Window: New(0, declared), roundTrip: tick}
 	p.run(20*time.Second, 100_000)

@@ -7,7 +7,7 @@
 //	The dearest rungs give way first, and to no more than one under the fair rung, unless fans would otherwise stall.
 //
 // That is promise 5. Slack falls whether the wire, the air or the processor is short, and the link gives way by that one signal, and comes back by it:
-// first on sending early (package schedule), then on rungs, and last on places. wire.go says how much room a wire has, radio.go and turns.go a
+// first on sending early (package schedule), then on rungs, and last on places. wire.go says how much room a wire has, radio.go a
 // radio, and processor.go a worker.
 package ceiling
 
@@ -59,10 +59,11 @@ type Controller struct {
 }
 
 // limit is what a link has room for. On a radio each viewer must also take less time than under, as far as its floor allows, and less
-// than floorsUnder whatever its floor. One whose lowest rung takes placesUnder is served last. Each is 0 if there is no such limit.
+// than floorsUnder whatever its floor. Each is 0 if there is no such limit.
 type limit struct {
-	ceiling                         proto.Ceiling
-	under, floorsUnder, placesUnder plan.Air
+	ceiling            proto.Ceiling
+	under, floorsUnder plan.Air
+	deferred           schedule.Deferral
 }
 
 // New has no ceiling.
@@ -74,9 +75,9 @@ func New(id plan.LinkID, link Link, s *schedule.Scheduler) *Controller {
 }
 
 // Follow takes in a plan's grants.
-func (c *Controller) Follow(grants []plan.Grant) {
+func (c *Controller) Follow(now time.Duration, grants []plan.Grant) {
 	if c.demand = demandOf(grants, c.id, c.ladder); c.estimator.Radio != nil {
-		c.listSteps(grants)
+		c.listSteps(now, grants)
 	}
 }
 
@@ -97,7 +98,7 @@ func (c *Controller) Review(now time.Duration, viewers int, last ledger.Slot) {
 	}
 	c.slack, c.neediest = s.Slack(now, viewers, liars, c.roomy(last))
 	if c.neediestLimit = c.limitFor(now, c.slack); c.estimator.Radio != nil {
-		c.estimator.Radio.Press(c.pressure(now))
+		s.ReviewTurns(now, c.slack, c.link.RoamersAir(now))
 	}
 	others := c.slack
 	if c.setLimit(c.neediestLimit); liars == 0 {
@@ -115,7 +116,7 @@ func (c *Controller) roomy(last ledger.Slot) bool {
 	return plan.RateOf(last.SentBytes, plan.Slot) < c.estimator.Wire.Kbps().Payload()*3/4
 }
 
-func (c *Controller) setLimit(l limit) { c.limit, c.scheduler.DeferFrom = l, l.placesUnder }
+func (c *Controller) setLimit(l limit) { c.limit, c.scheduler.Deferral = l, l.deferred }
 
 func (c *Controller) limitFor(now, slack time.Duration) limit {
 	switch {
@@ -128,13 +129,13 @@ func (c *Controller) limitFor(now, slack time.Duration) limit {
 }
 
 // Of is one path's ceiling.
-func (c *Controller) Of(now time.Duration, p *schedule.Path, lag Lag) proto.Ceiling {
+func (c *Controller) Of(now time.Duration, p *schedule.Path) proto.Ceiling {
 	limit := c.limit
 	if p.Viewer == c.neediest {
 		limit = c.neediestLimit
 	}
 	if g, granted := c.scheduler.Ledger.Grant(now, p.Viewer.Seat.ID()); granted && c.estimator.Radio != nil && !c.link.LowestOnly() {
-		return min(c.radioCeiling(now, p, now < lag.until, g, limit), c.strain.ceiling)
+		return min(c.radioCeiling(now, p, g, limit), c.strain.ceiling)
 	}
 	return min(limit.ceiling, c.strain.ceiling)
 }

@@ -13,7 +13,8 @@ import (
 // Other traffic can take far more than its mean for seconds, and a new ceiling takes a segment to change what phones ask for. So a radio
 // gives way early, and it is those who take the most time that do, whatever their rungs. They go down to their floors, which are promise 5, to
 // keep the buffers full. They go further only if the fans would otherwise stall for long, which is worse. And if even the lowest
-// rung for all would run them dry, or is so heavy that the usual time cannot carry it, the dearest wait, and not everybody.
+// rung for all would run them dry, or is so heavy that the usual time cannot carry it, the dearest wait, and not everybody. Fans who have just
+// tapped or roamed have no floor, and are the first to wait.
 
 // These are parts of the live delay.
 const (
@@ -29,6 +30,9 @@ const (
 
 // bearable is the stall that a radio risks before it goes under the floors: half of what promise 5 allows. Most runs of other traffic end sooner than forecast.
 const bearable = plan.Slot
+
+// borrowing adds to what a radio carries the time that it would take from other traffic as its fans ran dry.
+func borrowing(air plan.Air) plan.Air { return air * 5 / 4 }
 
 // step is a viewer's giving up a rung that costs it some time.
 type step struct{ costs, saves plan.Air }
@@ -48,7 +52,15 @@ func (c *Controller) costOf(g plan.Grant, rung plan.Rung) plan.Air {
 	return air + plan.Air(g.Viewer%61)
 }
 
-func (c *Controller) listSteps(grants []plan.Grant) {
+// floorOf is the rung that a viewer keeps while it can. One that has just tapped or roamed is promised none.
+func floorOf(now time.Duration, v *schedule.Viewer, g plan.Grant) plan.Rung {
+	if !v.Settled(now) {
+		return 0
+	}
+	return g.Floor()
+}
+
+func (c *Controller) listSteps(now time.Duration, grants []plan.Grant) {
 	r := &c.air
 	r.load, r.lowest, r.steps, r.lastSteps, r.places = 0, 0, r.steps[:0], r.lastSteps[:0], r.places[:0]
 	for _, g := range grants {
@@ -57,11 +69,12 @@ func (c *Controller) listSteps(grants []plan.Grant) {
 		}
 		place := c.costOf(g, 0)
 		r.load, r.lowest, r.places = r.load+c.costOf(g, g.Rung), r.lowest+place, append(r.places, step{place, place})
+		floor := g.Floor()
 		if v := c.link.Scheduled(g.Viewer); v != nil {
-			v.LowestAir = place
+			v.LowestAir, floor = place, floorOf(now, v, g)
 		}
 		for rung := g.Rung; rung > 0; rung-- {
-			if s := (step{c.costOf(g, rung), c.costOf(g, rung) - c.costOf(g, rung-1)}); rung > g.Floor() {
+			if s := (step{c.costOf(g, rung), c.costOf(g, rung) - c.costOf(g, rung-1)}); rung > floor {
 				r.steps = append(r.steps, s)
 			} else {
 				r.lastSteps = append(r.lastSteps, s)
@@ -76,7 +89,7 @@ func (c *Controller) listSteps(grants []plan.Grant) {
 // radioLimit finds the most time that each viewer may take.
 func (c *Controller) radioLimit(now, slack time.Duration) limit {
 	r, radio, weight, delay := &c.air, c.estimator.Radio, c.weight(now), c.scheduler.LiveDelay
-	inHand := min(slack-radio.Wait(), delay)
+	inHand := min(slack-c.estimator.Wait(), delay)
 	// leaving is the load that would leave so much in hand after some time.
 	leaving := func(left, after time.Duration) plan.Air {
 		return plan.Air(max(1-mostShed, 1+float64(inHand-left)/float64(after)) * float64(radio.Carries()) / weight)
@@ -89,35 +102,36 @@ func (c *Controller) radioLimit(now, slack time.Duration) limit {
 	if r.load*3/2 <= room {
 		return limit{ceiling: proto.NoCeiling}
 	}
-	found, load, dry := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load, max(room, leaving(-bearable, plan.SegmentTime))
-	for i := 0; i < len(r.steps) && load > room; i++ {
-		found.under, load = r.steps[i].costs, load-r.steps[i].saves
-	}
-	for i := 0; i < len(r.lastSteps) && load > dry; i++ {
-		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
-	}
+	found, load := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load
+	found.under, load = shed(r.steps, load, room)
+	found.floorsUnder, _ = shed(r.lastSteps, load, max(room, borrowing(leaving(-bearable, plan.SegmentTime))))
 	if c.scheduler.Lacking(inHand) > deferringLack {
-		load, fits := r.lowest, min(plan.Air(float64(radio.Usual())/weight), leaving(0, plan.SegmentTime))+c.link.RoamersAir(now)
-		for i := 0; i < len(r.places) && load > fits; i++ {
-			found.placesUnder, load = r.places[i].costs, load-r.places[i].saves
-		}
+		fits := min(plan.Air(float64(radio.Usual())/weight), borrowing(leaving(0, plan.SegmentTime)))
+		found.deferred.Unsettled, _ = shed(r.places, r.lowest, fits)
+		found.deferred.Settled, _ = shed(r.places, r.lowest, fits+c.link.RoamersAir(now)) // what roamers took will be free again
 	}
 	return found
 }
 
+// shed takes steps until a load fits some room. It returns the cost of the last, or 0, and the load that is left.
+func shed(steps []step, load, room plan.Air) (cost, left plan.Air) {
+	for i := 0; i < len(steps) && load > room; i++ {
+		cost, load = steps[i].costs, load-steps[i].saves
+	}
+	return cost, load
+}
+
 // radioCeiling is the highest rung of the path's grant that keeps to a limit.
-func (c *Controller) radioCeiling(now time.Duration, p *schedule.Path, lags bool, g plan.Grant, limit limit) proto.Ceiling {
+func (c *Controller) radioCeiling(now time.Duration, p *schedule.Path, g plan.Grant, limit limit) proto.Ceiling {
 	rung := g.Rung
 	switch {
-	case p.Rate.QueuedElsewhere(), p.Rate.Astray(now) && p.Queued() && c.scheduler.Lacking(p.Due()-now) > astrayLack:
+	case c.estimator.Deserted(now), p.Rate.QueuedElsewhere(), p.Rate.Astray(now) && p.Queued() && c.scheduler.Lacking(p.Due()-now) > astrayLack:
 		return 0
-	case rung > c.ladder.Top() || limit.under+limit.floorsUnder == 0 && !lags:
+	case rung > c.ladder.Top() || limit.under+limit.floorsUnder == 0:
 		return limit.ceiling
-	case lags:
-		rung = g.Floor()
 	}
 	exceeds := func(air plan.Air) bool { return air > 0 && c.costOf(g, rung) >= air }
-	for rung > g.Floor() && exceeds(limit.under) || rung > 0 && exceeds(limit.floorsUnder) {
+	for rung > floorOf(now, p.Viewer, g) && exceeds(limit.under) || rung > 0 && exceeds(limit.floorsUnder) {
 		rung--
 	}
 	return proto.CeilingAt(rung)

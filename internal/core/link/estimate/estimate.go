@@ -53,7 +53,6 @@ type Radio interface {
 	Usual() plan.Air
 	Carries() plan.Air
 	Queue() time.Duration
-	Wait() time.Duration
 	Open() bool
 	Press(need float64)
 }
@@ -73,6 +72,8 @@ type Estimator struct {
 	// inherited has the last sender's estimates of paths, which came at inheritedAt.
 	inherited   map[plan.ViewerID]proto.Measurement
 	inheritedAt time.Duration
+	// A radio last delivered anything at arrivedAt.
+	arrivedAt, desertedUntil time.Duration
 }
 
 // New takes the settings as its first estimate.
@@ -102,6 +103,21 @@ func (e *Estimator) Set(now time.Duration, settings Settings) {
 
 // BookableAir is the part of a radio's free time that a plan may grant.
 func (e *Estimator) BookableAir() plan.Air { return e.window.Free() * plan.Air(e.BookPercent) / 100 }
+
+// Wait is how long the usual write now waits at a radio, and 0 on a wire.
+func (e *Estimator) Wait() time.Duration {
+	if e.window == nil {
+		return 0
+	}
+	return e.window.Wait()
+}
+
+// desertedFor outlasts a roam, and the locator's news of it.
+const desertedFor = 2 * plan.SegmentTime
+
+// Deserted tells whether the radio has lately delivered nothing to any phone. If it has died, they are now a crowd on its neighbours,
+// where all that this link sends takes turns from fans who were seated.
+func (e *Estimator) Deserted(now time.Duration) bool { return now < e.desertedUntil }
 
 // Liars is how many of a link's viewers may be slow on purpose without being taken for a slow link.
 func Liars(viewers int) int { return viewers / 12 }

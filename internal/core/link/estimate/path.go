@@ -123,10 +123,8 @@ func (p *Path) Choked() bool { return p.rate.Choked() }
 // HeldByItself tells whether it is full, and the wire is not why.
 func (p *Path) HeldByItself() bool { return p.rate.HeldByItself() }
 
-// AwaitsTurns tells whether it is full, with over so many of a radio's turns on their way. One that has less is held up by TCP.
-func (p *Path) AwaitsTurns(turns time.Duration) bool {
-	return p.flow.Held() > turns*capacity.Turn && !p.HasRoom()
-}
+// AwaitsTurns tells whether it is full, with over a turn of a radio on its way. One that has less is held up by TCP.
+func (p *Path) AwaitsTurns() bool { return p.flow.Held() > capacity.Turn && !p.HasRoom() }
 
 // Wrote counts a write. The result says that the connection's congestion control should first start afresh.
 func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
@@ -164,6 +162,7 @@ func (p *Path) learnSolo(now time.Duration, reading pathrate.Reading, arrived in
 	e.learner.Arrived(&p.solo, p.Airtime(arrived), p.flow.Prompt(now))
 	p.solo.Queued(now, p.flow.Late() && e.window.Late(reading.RTT-p.rate.RoundTrip()) && p.Quiet() < flowingWithin)
 	if p.burst.bytes += arrived; arrived > 0 {
+		e.arrivedAt = now
 		airtime := e.Air.Of(max(now-p.burst.from-reading.LeastRTT, capacity.Turn))
 		p.solo.Carried(plan.RateOf(pathrate.Cost(p.burst.bytes), airtime))
 		p.solo.Spurted(plan.RateOf(pathrate.Cost(arrived), e.Air.Of(now-p.burst.polledAt)+capacity.Turn))
@@ -180,8 +179,13 @@ func (p *Path) QueuedElsewhere() bool {
 
 // Review looks for signs of a roam.
 func (p *Path) Review(now time.Duration) {
-	if p.link.window != nil && (p.Quiet() > proto.MostQuiet || p.QueuedElsewhere()) {
-		p.astrayUntil, p.rate.LeastFeed = now+plan.SegmentTime, 0
+	e := p.link
+	if e.window == nil || p.Quiet() <= proto.MostQuiet && !p.QueuedElsewhere() {
+		return
+	}
+	p.astrayUntil, p.rate.LeastFeed = now+plan.SegmentTime, 0
+	if now > e.arrivedAt+proto.MostQuiet && len(e.inFlight) > pathrate.LeastWitnesses {
+		e.desertedUntil = now + desertedFor
 	}
 }
 

@@ -47,6 +47,7 @@ func (s *Scheduler) quiet(now time.Duration, p *Path) bool {
 	case p.Subscription.Feed == "":
 		return false
 	case !s.Sparing(p) || p.blocked:
+		most -= min(s.Estimator.Wait(), most/2) // or a phone behind a long queue would leave for an edge that has no grant for it
 	case g.Crawling() || p.ToldQuiet == proto.RestingQuiet && !p.Queued():
 		return now >= p.RestsUntil()
 	default:

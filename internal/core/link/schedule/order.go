@@ -45,7 +45,11 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 
 // Entitled tells whether a viewer's next piece goes by its deadline, and not only in idle capacity.
 func (s *Scheduler) Entitled(now time.Duration, v *Viewer, urgent bool) bool {
-	return v.account.within(now, urgent) && (s.DeferFrom == 0 || v.LowestAir < s.DeferFrom)
+	from := s.Deferral.Unsettled
+	if v.Settled(now) {
+		from = s.Deferral.Settled
+	}
+	return v.account.within(now, urgent) && (from == 0 || v.LowestAir < from)
 }
 
 // seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil.
@@ -60,33 +64,6 @@ func (s *Scheduler) seniorInNeed(now time.Duration) (senior *Path) {
 		}
 	}
 	return senior
-}
-
-// A radio gives equal turns to all who have packets waiting, whatever their deadlines, and a turn that a phone has not used is lost. So
-// the more time a phone needs, the further ahead of the others it is served. They can catch up later, and it cannot.
-// It is leadPerPercent early for each hundredth of the radio's time, up to mostLead (journal/turns-on-radios.md).
-const leadPerPercent, mostLead = 100 * time.Millisecond, 3 * plan.Slot
-
-// lead is how early a path's pieces of some rung are served. To ask for more than the grant earns none.
-func (s *Scheduler) lead(p *Path, rung plan.Rung) time.Duration {
-	if s.Estimator.Radio == nil {
-		return 0
-	}
-	needs := min(s.Ladder[rung], p.Viewer.Seat.Rate.Kbps)
-	return min(mostLead, 100*leadPerPercent*time.Duration(needs)/time.Duration(p.Rate.SoloKbps()))
-}
-
-// aheadOf is the granted path whose lead puts it furthest before the most urgent one, or else that. Nothing goes before a fan who is about to wait.
-func (s *Scheduler) aheadOf(now time.Duration, first *Path) *Path {
-	if s.Estimator.Radio == nil || first.next.due <= now+mostDoubt {
-		return first
-	}
-	for _, p := range s.queue {
-		if p.next.due-p.next.lead < first.next.due-first.next.lead && p.Rate.HasRoom() && p.Viewer.Seat.Granted(now) && s.Entitled(now, p.Viewer, false) {
-			first = p
-		}
-	}
-	return first
 }
 
 // Slack is how long before their deadlines pieces are being sent, and whose piece shows that, or nil. It leaves out those at the head of

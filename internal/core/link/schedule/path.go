@@ -120,7 +120,7 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 				awaits = cmp.Or(awaits, lacking)
 				continue
 			}
-			due := max(sub.plays(r, index), p.Viewer.account.earliest(now))
+			due := max(sub.plays(r, index), p.Viewer.account.earliest(now)) + s.yield(now, p, r.Rung)
 			p.next = owed{request: r, part: parts[index], before: parts[:index], sides: sides, slices: r.Slices[index], due: due, lead: s.lead(p, r.Rung)}
 			p.next.inherit(before)
 			s.queue.add(p)

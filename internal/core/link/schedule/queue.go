@@ -17,7 +17,7 @@ type owed struct {
 	sides   []proto.Side  // that go with its first slice
 	slices  media.Slices  // all that is requested of the part
 	due     time.Duration
-	lead    time.Duration // see order.go
+	lead    time.Duration // see turns.go
 }
 
 // inherit lets the rest of a part keep its deadline. Late pieces are served in turn, and a slow path takes a part in many small

@@ -5,7 +5,7 @@
 // it cannot check a phone's deadlines. The invariants are:
 //
 //   - Among viewers who are within their entitlements (account.go), the earliest deadline goes first. Others get only idle capacity.
-//     order.go has the exceptions: for newcomers, for a link with no plan, and for a radio.
+//     order.go has the exceptions for newcomers and for a link with no plan, and turns.go those for a radio.
 //   - Nothing is written beyond package admission's budget, or faster than package estimate allows. So no slow phone holds up another.
 //   - A path that is owed a piece is in the queue if the store has that piece. Otherwise it awaits its segment, or is tried at each Review.
 //   - A path is sent only what it has subscribed to, and none of it twice unless it asks again (subscription.go).
@@ -59,9 +59,11 @@ type Config struct {
 	Admission *admission.Admission
 	Link      Link
 	LiveDelay time.Duration
-	// DeferFrom, unless it is 0, is the LowestAir from which a viewer gets only the time that the others leave.
-	DeferFrom plan.Air
+	Deferral  Deferral
 }
+
+// Deferral has the LowestAir from which a viewer gets only the time that the others leave. Each is 0 if none is to.
+type Deferral struct{ Settled, Unsettled plan.Air }
 
 // Scheduler is one link's. It is not safe for concurrent use.
 type Scheduler struct {
@@ -69,6 +71,7 @@ type Scheduler struct {
 	queue    queue
 	awaiting map[media.Ref][]*Path
 	frames   []Frame
+	dry      bool // see turns.go
 	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
 	aboveGrants *rate.Limiter
 }

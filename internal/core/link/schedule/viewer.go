@@ -26,6 +26,7 @@ type Viewer struct {
 	// LowestAir is what its lowest rung takes of a radio, as of the last plan that granted it any. The caller keeps it.
 	LowestAir plan.Air
 
+	settledAt          time.Duration
 	account            account
 	fetches, refetches *rate.Limiter
 	paidFor            [proto.MaxWishes]media.Ref // its last fetches, the newest first
@@ -57,6 +58,12 @@ func (v *Viewer) Share() plan.Kbps { return v.account.share }
 func (v *Viewer) Overdrawn(now time.Duration) bool {
 	return v.account.owing(now) > proto.MostBuffer-plan.SegmentTime/2
 }
+
+// Unsettle says that it has just tapped or roamed, and is in no steady state before some time.
+func (v *Viewer) Unsettle(until time.Duration) { v.settledAt = max(v.settledAt, until) }
+
+// Settled tells whether promise 5 may cover it.
+func (v *Viewer) Settled(now time.Duration) bool { return now >= v.settledAt }
 
 // Join takes over the debts of the same viewer on another link.
 func (v *Viewer) Join(now time.Duration, other *Viewer) { v.account.join(now, other.account) }
