@@ -67,15 +67,22 @@ func honestBitrate(t *testing.T, locator scenario.Locator, holdBack time.Duratio
 	})
 	for second := 30.0; second < 60; second++ {
 		w.at(second, func() {
-			for _, g := range w.store.leader.last.Grants {
-				if g.Viewer >= liars {
-					sum, count = sum+math.Log(float64(w.scenario.Ladder[g.Rung])), count+1
+			for _, e := range w.edges {
+				for _, l := range e.worker.Links() {
+					for g := range l.Dealt {
+						if g.Viewer >= liars {
+							sum, count = sum+math.Log(float64(w.scenario.Ladder[g.Rung])), count+1
+						}
+					}
 				}
 			}
 		})
 	}
 	if w.play(); w.promises.broken != nil {
 		t.Fatal(w.promises.broken)
+	}
+	if count == 0 {
+		t.Fatal("nobody had a grant")
 	}
 	return math.Exp(sum / count)
 }
