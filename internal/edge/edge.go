@@ -131,10 +131,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
 	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearClaims); return nil })
-	go paceCollector(running, e.phones)
-	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
-		go keepHugePages(running, e)
-	}
+	go paceCollector(running, e.phones, e.thrifty)
 	select {
 	case <-running.Done():
 	case <-ctx.Done():
@@ -212,6 +209,11 @@ func (e *edge) phones() (count int) {
 		count += int(w.watched.Load())
 	}
 	return count
+}
+
+// thrifty tells likewise whether any worker is short of processor time.
+func (e *edge) thrifty() bool {
+	return slices.ContainsFunc(e.workers, func(w *worker) bool { return w.thrifty.Load() })
 }
 
 func (e *edge) drain() {

@@ -5,10 +5,6 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
-	"unsafe"
-
-	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -29,7 +25,7 @@ const (
 const garbagePerPath = 12 << 10
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
-func paceCollector(ctx context.Context, paths func() int) {
+func paceCollector(ctx context.Context, paths func() int, thrifty func() bool) {
 	const every = plan.Slot / 5
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	for percent, allocated, rate := 0, 0, 0; ; {
@@ -38,6 +34,9 @@ func paceCollector(ctx context.Context, paths func() int) {
 		allocated = int(heap[1].Value.Uint64())
 		rate += ((allocated-before)*int(time.Second/every) - rate) / int(rateMemory/every)
 		garbage := min((rate-usualRate)*int(garbageTime/time.Second), mostGarbageBytes)
+		if thrifty() { // memory is then cheaper than time
+			garbage = mostGarbageBytes
+		}
 		garbage = max(garbage, 0) + garbagePerPath*paths()
 		if next := max(leastGrowthPercent, 100*max(roomyBytes-live, garbage)/live); next != percent {
 			percent = next
@@ -45,22 +44,6 @@ func paceCollector(ctx context.Context, paths func() int) {
 		}
 		if !sleep.For(ctx, every) {
 			return
-		}
-	}
-}
-
-// keepHugePages has the kernel put the heap in huge pages, again and again until ctx ends. A write touches a dozen objects that
-// nothing has touched for a tenth of a second, and in small pages each misses the TLB too. It is done here and not at a page fault, where
-// a tick would wait for it. Kernels before 6.1 refuse.
-func keepHugePages(ctx context.Context, onHeap *edge) {
-	const arenaBits = 36 // Go's heap grows upwards from one address, far from any other mapping
-	for sleep.For(ctx, 2*plan.SegmentTime) {
-		self, _ := procfs.Self()
-		mappings, _ := self.ProcMaps()
-		for _, m := range mappings {
-			if m.Perms.Write && m.Inode == 0 && m.StartAddr>>arenaBits == uintptr(unsafe.Pointer(onHeap))>>arenaBits {
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.StartAddr, m.EndAddr-m.StartAddr, unix.MADV_COLLAPSE)
-			}
 		}
 	}
 }

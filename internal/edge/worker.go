@@ -35,6 +35,7 @@ type worker struct {
 	*edge
 	inbox   inbox
 	watched atomic.Int64 // how many phones it has
+	thrifty atomic.Bool
 
 	mu       sync.Mutex // guards the rest, and every conn of its links
 	core     *coreedge.Worker
@@ -134,6 +135,7 @@ func (w *worker) run(ctx context.Context) {
 			w.core.Governor.Took(took)
 			w.handshakes.allow(began - ticked)
 			ticked = began
+			w.thrifty.Store(w.core.Governor.Thrifty())
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
 			if next := w.core.Governor.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next
