@@ -90,6 +90,10 @@ hostile: build ## Play a full house with and without 5% hostile phones, in the l
 supply: build ## Drill 60 links whose origins stop or sag on narrow wires, also while a relaying link fails
 	bin/kestrel-lab supply --out runs/supply
 
+.PHONY: squeeze
+squeeze: build ## Play a goal while edges or origins are short of processor time or bandwidth; CURVE=100,70,50,30 plots those shares. Needs root and four idle cores
+	bin/kestrel-lab squeeze --out runs/squeeze --only '$(ONLY)' --seed $(SEED) $(if $(CURVE),--curve $(CURVE))
+
 restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
 	@mkdir -p runs
 	bin/kestrel-lab scenario full-house --seats 900 --links 6 --edges 3 --duration 60 --out runs/restart.json.gz

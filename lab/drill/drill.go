@@ -58,7 +58,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	running.Go(func() { h.witnessPowerCuts(evening, clock) })
 	running.Go(func() { h.moveAll(evening, clock) })
 	running.Go(func() { h.roamAll(evening, clock) })
-	running.Go(func() { h.squeeze(evening, clock) })
+	running.Go(func() { h.fail(h.squeeze(evening, clock)) })
 	running.Go(func() { h.profile(evening, clock) })
 	running.Go(func() { h.restartAll(evening, clock) })
 	if h.Supply != nil {

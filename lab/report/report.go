@@ -64,7 +64,11 @@ func WritePage(path string, runs ...Run) error {
 
 // WritePlot writes the waits and the bitrates as an SVG picture.
 func WritePlot(path string, runs ...Run) error {
-	return render(path, "plot.tmpl", map[string]chart.Chart{"Waits": waits(runs), "Bitrates": bitrates(runs)})
+	return writePair(path, waits(runs), bitrates(runs))
+}
+
+func writePair(path string, left, right chart.Chart) error {
+	return render(path, "plot.tmpl", map[string]chart.Chart{"Left": left, "Right": right})
 }
 
 func render(path, name string, data any) error {

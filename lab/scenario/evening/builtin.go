@@ -29,6 +29,7 @@ func All() []Evening {
 	return []Evening{
 		{"small", "a small hall, and nothing fails", small(30), (*script).fill},
 		{"rehearsal", "a small hall loses its leader and a link", small(50), (*script).rehearsal},
+		{"goal", "four fans in five tap one replay in a full hall, and nothing fails", onEdges(Options{Seats: 900, Links: 6, LinkKbps: 300_000, DurationS: 55}), (*script).plainGoal},
 		{"random-faults", "a goal in a small hall, amid faults of every kind drawn from the seed", stormy, (*script).oneGoal},
 		{"random-night", "the hall, the ladder, the network, the fans and the faults are all drawn from the seed", Options{}, (*script).randomNight},
 		{WildNight, "the same, with a few parts of the scenario format taken to their limits", Options{}, (*script).wildNight},
@@ -72,6 +73,11 @@ func (s *script) rehearsal() {
 	s.fill()
 	s.strike(s.part(0.4), s.part(0.16), kill(scenario.Leader, scenario.DiskKept))
 	s.strike(s.part(0.52), s.part(0.16), sag(s.link(0.5), 0))
+}
+
+func (s *script) plainGoal() {
+	s.fill()
+	s.goal(s.part(20.0/55), 0.8, 3)
 }
 
 func (s *script) oneGoal() {
