@@ -15,7 +15,7 @@ func TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 	squeezed(t, 1, 0.004, 0.003)
 }
 
-// This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, and a slightly harder one, which settles too late on about one network in 40.
+// This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, and a slightly harder one, which settles too late on about one network in 20.
 // Any change of a message draws them all anew, so the mark cannot count on one.
 //
 //suite:test full

@@ -151,6 +151,29 @@ func TestAnOverloadedLinkKeepsFreshOnlyTheGrantsThatAreMostlyItsOwn(t *testing.T
 	}
 }
 
+// Statuses would take the time that the video needs, and a phone that was not told to expect silence would dial.
+func TestALinkWhoseFansRunDryWritesNextToNothingButVideo(t *testing.T) {
+	t.Parallel()
+	const fans, span = 30, 8 * time.Second
+	b := newBench(t)
+	b.govern(fans+1, 0)
+	for id := range plan.ViewerID(fans) {
+		b.open(id).ask(0, 0, 0).ask(1, 0, 0).ask(2, 0, 0)
+	}
+	e := b.open(fans)
+	e.subscribe()
+	b.crawl(2*time.Second, func() {})
+	before := len(e.statuses)
+	b.crawl(span, func() {
+		if b.now > e.heardAt+e.status().Quiet(0)+proto.MostQuiet {
+			t.Fatalf("it has been silent since %v, at %v, and said %+v", e.heardAt, b.now, e.status())
+		}
+	})
+	if writes := len(e.statuses) - before; writes > int(span/proto.RestingQuiet) {
+		t.Errorf("it wrote %d statuses to a phone that is owed nothing", writes)
+	}
+}
+
 func TestALinkThatCannotSendTheLowestRungOffersWhatItCan(t *testing.T) {
 	t.Parallel()
 	const viewers = 20

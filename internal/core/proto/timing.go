@@ -31,14 +31,17 @@ const (
 )
 
 // Quiet is the longest that the link which sent a status may then write nothing to the path. An overloaded link's time goes on writes, so it
-// spares itself most of those that would bring no video, and nearly all to a phone whose grant is on other links.
+// spares itself most of those that would bring no video. It makes next to none if the phone's grant is mostly on another link, or if it is Swamped.
 func (s *Status) Quiet(link plan.LinkID) time.Duration {
 	own := s.Granted.Grant.On(link)
 	switch {
-	case s.Resting || s.Overloaded && slices.ContainsFunc(s.Granted.Grant.Split, func(other plan.Share) bool { return other.Kbps > own }):
+	case s.Resting || s.Swamped() || s.Overloaded && slices.ContainsFunc(s.Granted.Grant.Split, func(other plan.Share) bool { return other.Kbps > own }):
 		return RestingQuiet
 	case s.Overloaded:
 		return OverloadedQuiet
 	}
 	return MostQuiet
 }
+
+// Swamped tells whether the link is overloaded, and its fans are about to run dry.
+func (s *Status) Swamped() bool { return s.Overloaded && s.Ceiling == 0 && s.Slack < s.LiveDelay/4 }

@@ -10,7 +10,7 @@ import (
 // paths have lately carried, or it delivers the same amount again and again though nearly all its paths have more. Many weak paths can do either,
 // so these only begin a trial (trial.go). One that convicts the wire holds for a while, in which the link follows what it finds each time that it looks for more.
 //
-// A lack of processor time needs no trial (overload.go). What the link then delivers, while it has more to send, is what it carries.
+// A thrifty link begins no trial, since it may be the processor that is slow. Its slack then shows any shortage (package ceiling).
 
 const (
 	// measureTime is the least length of one measurement. It holds dozens of polls.

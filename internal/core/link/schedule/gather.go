@@ -48,7 +48,7 @@ func (s *Scheduler) quiet(now time.Duration, p *Path) bool {
 		return false
 	case !s.Sparing(p) || p.blocked:
 		most -= min(s.Estimator.Wait(), most/2) // or a phone behind a long queue would leave for an edge that has no grant for it
-	case g.Crawling() || p.ToldQuiet == proto.RestingQuiet && !p.Queued():
+	case g.Crawling() || p.ToldQuiet == proto.RestingQuiet:
 		return now >= p.RestsUntil()
 	default:
 		most = proto.OverloadedQuiet - g.Lateness()

@@ -66,7 +66,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		}
 		busy := a.Status.Slack < b.Plays(now, d.at)-now+rescueLead/2 && now < a.Heard+proto.MostQuiet
 		if a.Status.Overloaded { // its slack may have been told long ago
-			busy = now < a.Heard+proto.OverloadedQuiet
+			busy = now < a.Heard+proto.OverloadedQuiet || a.Status.Swamped()
 		}
 		if a.Status.Viewing != b.Number || !busy && d.at < a.Status.Feed.End {
 			b.paths.Miss(c, a)

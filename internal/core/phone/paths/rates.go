@@ -118,14 +118,16 @@ func (ps *Set) Planned() bool {
 }
 
 // Sole is the path that is to bring all of the video, or nil. An overloaded edge's time goes on writes, and each path that a phone uses takes
-// its own. So if all its edges are overloaded and it is to give up rungs, which leaves the wires room, it uses the path that has most of its grant.
+// its own. So if all its edges are overloaded and it is to give up rungs, which leaves the wires room, it uses the fit path that has most of its grant.
 func (ps *Set) Sole(now time.Duration) (sole *Path) {
-	for _, a := range ps.All {
-		if a.Grade != Down && !a.Status.Overloaded {
+	share := func(a *Path) plan.Kbps { return a.Status.Granted.Grant.On(a.Crosses) }
+	for i := range ps.All {
+		switch a := ps.All[(i+int(ps.Config.Seed%12))%len(ps.All)]; { // phones differ on equal shares
+		case a.Grade == Down:
+		case !a.Status.Overloaded:
 			return nil
-		}
-		if a.Grade != Down && a.Grade == ps.Best() && a.Status.Quiet(a.Crosses) == proto.OverloadedQuiet {
-			sole = cmp.Or(sole, a)
+		case sole == nil || a.Grade < sole.Grade || a.Grade == sole.Grade && share(a) > share(sole):
+			sole = a
 		}
 	}
 	if sole == nil {

@@ -52,7 +52,7 @@ export class Rescuer {
       if (!d || clock.now < d.overdue) continue;
       const lead = v.plays(clock.now, d.at) - clock.now;
       const busy = a.status.overloaded
-        ? clock.now < a.heard + OVERLOADED_QUIET
+        ? clock.now < a.heard + OVERLOADED_QUIET || a.swamped
         : a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
       if (a.status.viewing !== v.number || (!busy && d.at < a.status.feed.end)) miss(clock, paths, a);
       const helper = this.helperFor(a, d, lead, busy);

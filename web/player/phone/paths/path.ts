@@ -95,8 +95,18 @@ export class Path extends Leg {
   /** The longest that its link may write nothing to it. */
   get quiet(): Duration {
     const { resting, overloaded, granted } = this.status;
-    const minor = () => granted.grant.split.some(({ kbps }) => kbps > shareOn(granted.grant, this.crosses));
-    return resting || (overloaded && minor()) ? RESTING_QUIET : overloaded ? OVERLOADED_QUIET : MOST_QUIET;
+    if (resting || this.swamped || (overloaded && granted.grant.split.some(({ kbps }) => kbps > this.share)))
+      return RESTING_QUIET;
+    return overloaded ? OVERLOADED_QUIET : MOST_QUIET;
+  }
+
+  get share(): Kbps {
+    return shareOn(this.status.granted.grant, this.crosses);
+  }
+
+  get swamped(): boolean {
+    const { overloaded, ceiling, slack, liveDelay } = this.status;
+    return overloaded && ceiling === 0 && slack < div(liveDelay, 4);
   }
 
   get hangUpAt(): Duration {

@@ -1,14 +1,5 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
-import {
-  GRANT_LIFE,
-  Grade,
-  NO_CEILING,
-  OVERLOADED_QUIET,
-  PathState,
-  REPAIR_TIME,
-  SILENT_AFTER,
-  Stage,
-} from "../../generated";
+import { GRANT_LIFE, Grade, NO_CEILING, PathState, REPAIR_TIME, SILENT_AFTER, Stage } from "../../generated";
 import { type Position, parseID } from "../../media";
 import {
   type Duration,
@@ -158,8 +149,11 @@ export class Paths {
   }
 
   sole(now: Duration): Path | undefined {
-    const up = this.all.filter(({ grade }) => grade !== Grade.Down);
-    const a = up.find((a) => a.grade === this.best && a.quiet === OVERLOADED_QUIET);
+    const { all } = this;
+    const up = all
+      .map((_, i) => all[(i + (this.config.seed % 12)) % all.length])
+      .filter(({ grade }) => grade !== Grade.Down);
+    const [a] = up.sort((a, b) => a.grade - b.grade || b.share - a.share);
     if (!a || up.some((a) => !a.status.overloaded)) return undefined;
     const rung = Math.min(this.granted(now).grant.rung, a.ladder.length - 1);
     return a.status.ceiling < ONE_RUNG * Math.max(1, rung) && a.kbps > 2 * a.ladder[rung] ? a : undefined;
