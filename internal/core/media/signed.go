@@ -27,26 +27,41 @@ type Segment struct {
 	// in a replay that was saved before there were parts. That keeps its one run, from which Parts are made anew.
 	Runs   [][]byte
 	Digest Digest
+	// end is the seam after the last part, if that is known.
+	end *Seam
 }
 
 // SignParts adds parts to those that a segment has so far, of which the last must have bytes. Common is as for
 // NewDescriber. Every origin makes the same headers of the same bytes.
 func SignParts(key ed25519.PrivateKey, common Header, before []*Part, videos [][]byte) *Segment {
-	s, d := &Segment{Parts: slices.Clone(before), Key: key.Public().(ed25519.PublicKey)}, NewDescriber(common)
-	if len(before) > 0 {
-		last := before[len(before)-1]
-		d.next = last.Header
-		if last.Offset > 0 {
-			last.Start.resume(d.sum, last.Offset)
+	return (&Segment{Parts: before}).With(key, common, len(before), videos)
+}
+
+// With is SignParts for a segment's parts before the first new one. If those are all that it has, no byte is hashed again.
+func (s *Segment) With(key ed25519.PrivateKey, common Header, first int, videos [][]byte) *Segment {
+	d := NewDescriber(common)
+	if first > 0 {
+		last := s.Parts[first-1]
+		if d.next = last.Header; first == len(s.Parts) && s.end != nil {
+			d.next.Index, d.next.Offset = first, last.Offset+last.Bytes
+			s.end.resume(d.sum, d.next.Offset)
+		} else {
+			if last.Offset > 0 {
+				last.Start.resume(d.sum, last.Offset)
+			}
+			d.Next(last.Video)
 		}
-		d.Next(last.Video)
 	}
+	s = &Segment{Parts: slices.Clone(s.Parts[:first]), Key: key.Public().(ed25519.PublicKey)}
 	for _, video := range videos {
 		h := d.Next(video)
 		s.Parts = append(s.Parts, &Part{h, h.Sign(key), video})
 	}
 	for _, part := range s.Parts {
 		s.Runs, s.Digest = append(s.Runs, part.Video), part.Digest
+	}
+	if d.next.Offset%PartAlign == 0 && d.next.Index < common.Cadence.Parts() {
+		s.end = new(seamOf(d.sum))
 	}
 	return s
 }
