@@ -54,6 +54,9 @@ func (hs *holders) add(at time.Duration, n News, take *directory.Take, ladder pl
 		if t.parts[rung], t.since[rung] = int8(n.Index+1)-n.Behind[rung], at; n.Behind[rung] > 0 {
 			t.trailing |= 1 << rung
 		}
+		if n.Behind[rung] > 1 { // a rung that trickles in has owed its next part since the base had that
+			t.since[rung] -= take.Cadence.Time(media.PartNumber(n.Behind[rung] - 1))
+		}
 		if was := h.uneven[n.Seq]; was != nil && was.trailing.Has(rung) && was.parts[rung] == t.parts[rung] {
 			t.since[rung] = was.since[rung]
 		}
@@ -70,12 +73,29 @@ func (hs *holders) add(at time.Duration, n News, take *directory.Take, ladder pl
 
 func (f *feeds) owed(ref media.Ref, index int) bool {
 	e := f.edges[ref.ID()]
+	return e != nil && slices.ContainsFunc(e.holders, func(h holder) bool { return h.has(e.Cadence, ref, index) })
+}
+
+func (h *holder) has(c media.Cadence, ref media.Ref, index int) bool {
+	if t := h.uneven[ref.Seq]; t != nil && t.trailing.Has(ref.Track()) {
+		return index < int(t.parts[ref.Rung])
+	}
+	_, whole := slices.BinarySearch(h.seqs, ref.Seq)
+	return whole || c.At(ref.Seq, index) < h.end
+}
+
+// holds tells whether an origin has announced a part.
+func (f *feeds) holds(origin string, ref media.Ref, index int) bool {
+	e := f.edges[ref.ID()]
+	return e != nil && slices.ContainsFunc(e.holders, func(h holder) bool { return h.origin == origin && h.has(e.Cadence, ref, index) })
+}
+
+// lacks tells whether an origin has the base of a part, and not its rung. Encoders shed rungs for each origin by itself, so another may have it.
+func (f *feeds) lacks(origin string, ref media.Ref, index int) bool {
+	e := f.edges[ref.ID()]
 	return e != nil && slices.ContainsFunc(e.holders, func(h holder) bool {
-		if t := h.uneven[ref.Seq]; t != nil && t.trailing.Has(ref.Track()) {
-			return index < int(t.parts[ref.Rung])
-		}
-		_, whole := slices.BinarySearch(h.seqs, ref.Seq)
-		return whole || e.At(ref.Seq, index) < h.end
+		t := h.uneven[ref.Seq]
+		return h.origin == origin && t != nil && t.trailing.Has(ref.Track()) && index >= int(t.parts[ref.Rung])
 	})
 }
 
@@ -90,17 +110,33 @@ func (f *feeds) Missing(id media.ID, seq int) media.Tracks {
 	}
 	missing, known := media.AllRungs, false
 	for i := 0; e != nil && i < len(e.holders); i++ {
-		h := &e.holders[i]
-		if _, has := slices.BinarySearch(h.seqs, seq); has {
-			missing, known = missing&h.overdue(seq, func(time.Duration) bool { return true }), true
-		} else if take.Kind == media.Live {
-			missing, known = missing&h.shed(f.now, e.Seq(h.end-1), seq), true
+		if rungs, knows := e.holders[i].missing(f.now, take, seq); knows {
+			missing, known = missing&rungs, true
 		}
 	}
 	if !known {
 		missing = 0
 	}
 	return media.RungsOf(f.ladder) & (missing | ^take.Tracks(f.ladder)) &^ 1
+}
+
+// missingAt tells whether a segment's rung is missing at one origin.
+func (f *feeds) missingAt(origin string, ref media.Ref) bool {
+	take, e := f.Take(ref.ID()), f.edges[ref.ID()]
+	return take != nil && e != nil && slices.ContainsFunc(e.holders, func(h holder) bool {
+		rungs, _ := h.missing(f.now, take, ref.Seq)
+		return h.origin == origin && rungs.Has(ref.Track())
+	})
+}
+
+// missing is Missing for one origin, if that knows of the seq.
+func (h *holder) missing(now time.Duration, take *directory.Take, seq int) (_ media.Tracks, knows bool) {
+	if _, has := slices.BinarySearch(h.seqs, seq); has {
+		return h.overdue(seq, func(time.Duration) bool { return true }), true
+	} else if take.Kind == media.Live {
+		return h.shed(now, take.Cadence.Seq(h.end-1), seq), true
+	}
+	return 0, false
 }
 
 // overdue is the rungs that trail in a seq, and have done so for too long.

@@ -29,6 +29,9 @@ const keepFor = proto.MostBuffer
 // retryEvery is how often an origin that was gone is asked again for a segment that is late.
 const retryEvery = 200 * time.Millisecond
 
+// shedPatience is by how much a rung may reach one origin later than another in the ordinary way, since it goes to each by a call of its own.
+const shedPatience = 50 * time.Millisecond
+
 // With few feeds, most viewers want a segment at the same time, and more room would hold only what nobody asks for again.
 const fewFeeds = 12
 
@@ -38,6 +41,8 @@ type Config struct {
 	Place, Links, Origins int
 	Ladder                plan.Ladder
 	Checker               media.Checker
+	// Names has the origins' by place, as their news has them. Without, all are taken to have the same rungs.
+	Names []string
 	// MaxBytes bounds the video that is held. With up to fewFeeds in use, three fifths of it do.
 	MaxBytes int
 }
@@ -164,7 +169,10 @@ func (r *Relay) Fetch(now time.Duration, ref media.Ref) bool {
 
 // subscribe turns to the best source for a segment, and drops the segment if every source has refused.
 func (r *Relay) subscribe(now time.Duration, s *segment) {
-	source, ok := r.sources.best(now, s.ref, s.refused)
+	source, ok := r.sources.best(now, s.ref, slices.Concat(s.refused, r.without(s.ref)))
+	if !ok {
+		source, ok = r.sources.best(now, s.ref, s.refused)
+	}
 	if !ok {
 		r.dropWhere(func(other *segment) bool { return other == s })
 		return
@@ -379,12 +387,40 @@ func (r *Relay) Advance(now time.Duration) {
 			s.waiting, s.lag, s.owed, s.owedAt = now, 0, 0, now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)
+		case r.isShed(s, s.source):
+			r.turnToHolder(now, s)
 		case !r.sources.late(now, s.ref, s.source, s.waiting):
 		case !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
 			r.leave(now, s)
 			return
 		case s.source.Origin && now >= s.retryAt:
 			r.retryAbsent(now, s)
+		}
+	}
+}
+
+// without lists the origins from which a segment's rung is missing.
+func (r *Relay) without(ref media.Ref) (origins []Source) {
+	for place, name := range r.config.Names {
+		if r.missingAt(name, ref) {
+			origins = append(origins, Source{Origin: true, Place: place})
+		}
+	}
+	return origins
+}
+
+// isShed tells whether a source is an origin that has yet to be sent a segment's next part, though it has its base.
+func (r *Relay) isShed(s *segment, source Source) bool {
+	return source.Origin && source.Place < len(r.config.Names) && r.lacks(r.config.Names[source.Place], s.ref, len(s.parts))
+}
+
+// turnToHolder takes one segment to an origin that has its rung. The one that is left is not at fault, and keeps all else.
+func (r *Relay) turnToHolder(now time.Duration, s *segment) {
+	for place, name := range r.config.Names {
+		if other := (Source{Origin: true, Place: place}); now > s.waiting+shedPatience && r.holds(name, s.ref, len(s.parts)) {
+			s.refused = slices.DeleteFunc(s.refused, func(source Source) bool { return source == other })
+			r.turnTo(now, s, other)
+			return
 		}
 	}
 }

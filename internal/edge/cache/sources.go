@@ -65,6 +65,9 @@ func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) 
 	if place := slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
 	}
+	for _, o := range v.Origins {
+		config.Names = append(config.Names, o.Name)
+	}
 	c.core.Configure(now, config)
 	if !slices.EqualFunc(tree, c.tree, func(a, b venue.Edge) bool { return a.Name == b.Name }) {
 		for place, child := range c.children { // its place may now be another's, so it has to dial and ask again
