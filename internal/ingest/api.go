@@ -70,7 +70,18 @@ type Declared struct {
 	Stamp uint64 `json:"stamp,omitempty"`
 	// After says which withdrawals of the feed came before the take began. The encoder keeps that too, and brings it as ?after=.
 	After uint64 `json:"after,omitempty"`
+	// Short says that most cameras are holding rungs back from this origin. A replay that fans may be waiting for should send its lowest rungs first.
+	Short bool `json:"short,omitempty"`
 }
+
+const (
+	// ShortQuery, in a call with parts, says that the caller is holding higher rungs back from this origin, and will send them later.
+	ShortQuery = "short"
+	// WatchedHeader answers such a call. It lists the tracks of the feed that edges have lately asked this origin for.
+	WatchedHeader = "Kestrel-Watched"
+	// TiredHeader comes with that if the origin is short of processor time.
+	TiredHeader = "Kestrel-Tired"
+)
 
 // Part is one part of a seq, with an item for each track that is sent, in their order. One with no bytes ends the seq short.
 //

@@ -15,11 +15,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/shed"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -199,7 +199,7 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 	return err
 }
 
-func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
+func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) (Declared, error) {
 	c.mu.Lock()
 	known := c.ranks[id]
 	c.mu.Unlock()
@@ -211,19 +211,22 @@ func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Fee
 	if known = c.ranks[id]; declared.Stamp != 0 {
 		c.ranks[id] = rank{stamp: max(known.stamp, declared.Stamp), after: max(known.after, declared.After)}
 	}
-	return err
+	return declared, err
 }
 
 // Declare makes a feed known, and returns once one origin has it.
 func (c *Client) Declare(ctx context.Context, f Feed) error {
-	return c.send(ctx, f, noSeq, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error { return c.declare(ctx, o, id, f) })
+	return c.send(ctx, f, noSeq, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		_, err := c.declare(ctx, o, id, f)
+		return err
+	})
 }
 
 // Put sends one whole seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
 // it on disk. Neither the feed nor the bytes may be changed afterwards.
 func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
 	return c.send(ctx, f, seq, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error {
-		if err := c.declare(ctx, o, id, f); err != nil { // each time, in case the origin has lost the take
+		if _, err := c.declare(ctx, o, id, f); err != nil { // each time, in case the origin has lost the take
 			return err
 		}
 		return c.put(ctx, o, id.String(), seq, rungs)
@@ -233,76 +236,105 @@ func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error
 // PutParts is Put for a seq's parts so far, of which the first so many have been given before. Those are sent again only
 // to an origin that lacks them. A replay's parts must all come at once.
 func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, sent int) error {
-	_, err := c.putParcel(ctx, Parcel{Feed: f, Seq: seq, Parts: parts, Sent: sent})
-	return err
+	return c.PutParcel(ctx, Parcel{Feed: f, Seq: seq, Parts: parts, Sent: sent})
 }
 
-// putParcel also returns the take that the parts were sent as.
-func (c *Client) putParcel(ctx context.Context, p Parcel) (media.ID, error) {
-	f, seq, parts, sent := p.Feed, p.Seq, p.Parts, p.Sent
-	var take atomic.Pointer[media.ID]
-	limit := callTime
-	if len(parts) < cmp.Or(f.Parts, media.Parts) && len(parts[len(parts)-1][0]) > 0 {
+// sendParts makes the call that gives one origin a parcel's parts from the first on, under a full name. The parcel was handed in at some time.
+type sendParts func(ctx context.Context, o venue.Origin, id media.ID, first int, began time.Time) error
+
+func (c *Client) putParcel(ctx context.Context, p Parcel, send sendParts) error {
+	f, began, limit := p.Feed, time.Now(), callTime
+	if len(p.Parts) < cmp.Or(f.Parts, media.Parts) && len(p.Parts[len(p.Parts)-1][0]) > 0 {
 		limit = partTime
 	}
-	before, mine := c.takeTurns(f)
-	err := c.send(ctx, f, seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
-		take.Store(&id)
-		if turn, taken := mine[o.Name]; taken { // unless a reload has just added the origin
+	mine := c.takeTurns(p)
+	defer c.leave(mine)
+	err := c.send(ctx, f, p.Seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		ctx, watch, cancel := c.whileReceived(ctx)
+		defer cancel()
+		first, revised := p.Sent, f.Revised
+		if turn := mine[o.Name]; turn != nil { // unless a reload has just added the origin
 			defer turn.end()
+			var err error
+			if first, revised, err = c.await(ctx, turn); err != nil {
+				return err
+			}
 		}
-		if sent > 0 || p.followsBase() {
-			if before[o.Name].await(ctx); f.Revised {
-				if err := c.declare(ctx, o, id, f); err != nil {
+		if limit == partTime {
+			go watch()
+		}
+		put := func(first int, declare bool) error {
+			if declare {
+				if _, err := c.declare(ctx, o, id, f); err != nil {
 					return err
 				}
 			}
-			err := c.putParts(ctx, o, id, seq, p.Tracks, sent, parts[sent:])
+			return send(ctx, o, id, first, began)
+		}
+		if first > 0 {
+			err := put(first, revised)
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err
 			}
 		}
-		if err := c.declare(ctx, o, id, f); err != nil {
-			return err
-		}
-		return c.putParts(ctx, o, id, seq, p.Tracks, 0, parts)
+		return put(0, true)
 	})
 	if Gone(err) { // the call may never have been made
 		for _, turn := range mine {
 			turn.end()
 		}
 	}
-	return *cmp.Or(take.Load(), &media.ID{}), err
+	return err
 }
 
-func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq int, tracks media.Tracks, first int, parts []Part) error {
-	videos := slices.Concat(parts...)
+// partsCall is some parts of some tracks of a seq, from the first on. No tracks means all.
+type partsCall struct {
+	tracks media.Tracks
+	first  int
+	parts  []Part
+	short  bool // see ShortQuery
+}
+
+func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq int, call partsCall) (said shed.Answer, _ error) {
+	videos := slices.Concat(call.parts...)
 	sizes := make([]string, len(videos))
 	for i, video := range videos {
 		sizes[i] = strconv.Itoa(len(video))
 	}
-	path := fmt.Sprintf("%s/%d?part=%d&sizes=%s", feedURL(id.String()), seq, first, strings.Join(sizes, ","))
-	if tracks != 0 {
-		path += "&tracks=" + tracks.String()
+	path := fmt.Sprintf("%s/%d?part=%d&sizes=%s", feedURL(id.String()), seq, call.first, strings.Join(sizes, ","))
+	if call.tracks != 0 {
+		path += "&tracks=" + call.tracks.String()
 	}
-	_, err := c.call(ctx, o, http.MethodPut, path, slices.Concat(videos...), nil)
-	return err
+	if call.short {
+		path += "&" + ShortQuery
+	}
+	answer, err := c.call(ctx, o, http.MethodPut, path, slices.Concat(videos...), nil)
+	if err != nil {
+		return said, err
+	}
+	said.Tired = answer.Header.Get(TiredHeader) != ""
+	for name := range strings.SplitSeq(answer.Header.Get(WatchedHeader), ",") {
+		if t, ok := media.ParseTrack(name); ok {
+			said.Watched |= 1 << t
+		}
+	}
+	return said, nil
 }
 
 // put sends the rungs side by side, so that the origin digests them side by side.
 func (c *Client) put(ctx context.Context, o venue.Origin, feed string, seq int, rungs [][]byte) error {
 	var puts sync.WaitGroup
-	statuses, errs := make([]int, len(rungs)), make([]error, len(rungs))
+	answers, errs := make([]httpcall.Answer, len(rungs)), make([]error, len(rungs))
 	for rung, b := range rungs {
 		path := fmt.Sprintf("%s/%d/%d", feedURL(feed), seq, rung)
-		puts.Go(func() { statuses[rung], errs[rung] = c.call(ctx, o, http.MethodPut, path, b, nil) })
+		puts.Go(func() { answers[rung], errs[rung] = c.call(ctx, o, http.MethodPut, path, b, nil) })
 	}
 	puts.Wait()
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	for _, status := range statuses {
-		if status != http.StatusAccepted {
+	for _, answer := range answers {
+		if answer.StatusCode != http.StatusAccepted {
 			return nil
 		}
 	}
@@ -344,11 +376,11 @@ func (c *Client) callJSON(ctx context.Context, o venue.Origin, method, path stri
 	return err
 }
 
-func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, body []byte, out any) (status int, err error) {
+func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, body []byte, out any) (httpcall.Answer, error) {
 	called := time.Now()
 	answer, err := httpcall.Do(ctx, c.http, method, "https://"+o.Address+path, body, MaxAnswerBytes)
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
 	c.marks.hear(answer.Header.Get(MarksHeader))
 	switch c.clocks.hear(o.Name, answer.Header.Get(ClockHeader), called, time.Now()); {
@@ -357,5 +389,5 @@ func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, 
 	case out != nil:
 		err = answer.Decode(out)
 	}
-	return answer.StatusCode, err
+	return answer, err
 }

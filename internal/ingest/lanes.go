@@ -1,42 +1,244 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/shed"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// Lanes sends one camera's tracks by two outboxes, so that the base never waits for the higher rungs, which have most of the bytes.
+// Lanes sends one camera's tracks. The base goes to all origins by an outbox, and waits for nothing else. The higher rungs, which have
+// most of the bytes, go by a lane for each origin, as far as that origin and the way to it have room (package shed).
 //
-// The base alone decides which take a part is of. Its higher rungs follow once an origin has it, under that take's full name. So however far
+// The base alone decides which take a part is of. Its higher rungs follow once the origin has it, under that take's full name. So however far
 // they fall behind, they can neither begin a take nor bring footage that was withdrawn.
-type Lanes struct{ base, higher *Outbox }
+type Lanes struct {
+	client *Client
+	base   *Outbox
+	life   context.Context
+	end    context.CancelFunc
+
+	mu     sync.Mutex // guards the rest, and each lane's fields
+	lanes  map[string]*lane
+	queues []*shed.Queue // of the lanes
+	held   *Parcel       // one that waits for the next part, while the origins gather
+	closed bool
+}
+
+// lane has the higher rungs for one origin.
+type lane struct {
+	origin      venue.Origin
+	queue       *shed.Queue
+	posted      chan struct{}
+	done        chan struct{}
+	sheds, lost bool // as last logged
+}
 
 // NewLanes starts them. They work until ctx ends, or Close.
 func (c *Client) NewLanes(ctx context.Context) *Lanes {
-	l := &Lanes{higher: NewOutbox(ctx, c.PutParcel, c.Window())}
-	l.base = NewOutbox(ctx, func(ctx context.Context, p Parcel) error {
-		all := p.declared()
-		take, err := c.putParcel(ctx, p.only(all, all.Base()))
-		if rest := all &^ all.Base(); err == nil && rest != 0 {
-			p.Feed.Name, p.Feed.Revised = take.String(), false
-			l.higher.Post(p.only(all, rest))
-		}
-		return err
-	}, c.Window())
+	l := &Lanes{client: c, lanes: map[string]*lane{}}
+	l.life, l.end = context.WithCancel(ctx)
+	l.base = NewOutbox(ctx, l.putBase, c.Window())
 	return l
 }
 
-// Post is Outbox.Post, for a parcel that has all of its feed's tracks.
-func (l *Lanes) Post(p Parcel) { l.base.Post(p) }
+// Post is Outbox.Post, for a parcel that has all of its feed's tracks. A higher rung that has dropped out has no bytes from then to the end of the seq.
+func (l *Lanes) Post(p Parcel) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held != nil && l.held.Seq == p.Seq {
+		p, l.held = p.including(*l.held), nil
+	}
+	l.release()
+	pair := 2 * cmp.Or(p.Feed.Parts, media.Parts) / media.Parts
+	if len(p.Parts)%pair == 0 || len(p.Parts[len(p.Parts)-1][0]) == 0 || !l.gathers() {
+		l.base.Post(p)
+		return
+	}
+	l.held = &p
+	time.AfterFunc(2*media.PartTime, func() { // in case the camera has stopped
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.held == &p {
+			l.release()
+		}
+	})
+}
+
+// gathers tells whether some origin wants two parts at a time, and none takes every rung part by part. It needs the lock.
+func (l *Lanes) gathers() bool {
+	now := time.Now()
+	return slices.ContainsFunc(l.queues, func(q *shed.Queue) bool { return q.Gathers(now) }) &&
+		!slices.ContainsFunc(l.queues, func(q *shed.Queue) bool { return q.Prompt(now) })
+}
+
+// release posts the parcel that is held, if any. It needs the lock.
+func (l *Lanes) release() {
+	if l.held != nil {
+		l.base.Post(*l.held)
+		l.held = nil
+	}
+}
 
 // OnAir is Outbox.OnAir, of the base.
 func (l *Lanes) OnAir() <-chan struct{} { return l.base.OnAir() }
 
-// Close is Outbox.Close.
+// Close returns once the base is delivered, and the higher rungs are too or have had the time of one call.
 func (l *Lanes) Close() {
+	l.mu.Lock()
+	l.release()
+	l.mu.Unlock()
 	l.base.Close()
-	l.higher.Close()
+	l.mu.Lock()
+	l.closed = true
+	for _, to := range l.lanes {
+		to.wake()
+	}
+	l.mu.Unlock()
+	defer l.end()
+	defer time.AfterFunc(callTime, l.end).Stop()
+	for _, to := range l.lanes {
+		<-to.done
+	}
+}
+
+func (l *Lanes) putBase(ctx context.Context, p Parcel) error {
+	all := p.declared()
+	return l.client.putParcel(ctx, p, func(ctx context.Context, o venue.Origin, id media.ID, first int, began time.Time) error {
+		f := p.higher(id, all)
+		with, first, short, ended := l.ask(o, f, first, len(p.Parts))
+		defer ended()
+		put := func() (shed.Answer, error) {
+			some := all.Base() | with
+			return l.client.putParts(ctx, o, id, p.Seq, partsCall{some, first, p.only(all, some).Parts[first:], short})
+		}
+		answer, err := put()
+		if with != 0 && refusedForGood(err) { // a bad rung must not cost the base
+			with = 0
+			answer, err = put()
+		}
+		if answer.Took = time.Since(began); err == nil && all != all.Base() {
+			l.follow(o, f, with, answer)
+		}
+		return err
+	})
+}
+
+// ask comes before the base's call to an origin, and ended after it. It tells which rungs go in that call, from which part, and whether others are held back.
+func (l *Lanes) ask(o venue.Origin, f shed.Footage, first, end int) (with media.Tracks, from int, short bool, ended func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	to, now := l.lanes[o.Name], time.Now()
+	if to == nil {
+		return 0, first, false, func() {}
+	}
+	to.queue.Beside(now, l.queues)
+	to.queue.Asked(now)
+	with, from = to.queue.With(now, f, first, end)
+	return with, from, to.queue.Short(), func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		to.queue.Ended(now)
+		to.wake()
+	}
+}
+
+// follow gives an origin's lane the higher rungs of a base that the origin has just taken, with some of them.
+func (l *Lanes) follow(o venue.Origin, f shed.Footage, with media.Tracks, answer shed.Answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	to := l.lanes[o.Name]
+	if to == nil && l.closed {
+		return
+	} else if to == nil {
+		to = &lane{queue: shed.New(l.client.ladder), posted: make(chan struct{}, 1), done: make(chan struct{})}
+		l.lanes[o.Name], l.queues = to, append(l.queues, to.queue)
+		go l.deliver(to)
+	}
+	to.origin = o
+	to.queue.Beside(time.Now(), l.queues)
+	lost := to.queue.Post(time.Now(), f, with, l.client.Window())
+	to.queue.Answered(time.Now(), answer)
+	to.log(f.ID.Feed, to.queue.Top() < l.client.ladder.Top(), lost)
+}
+
+// log tells of each spell of shedding, and of the first footage in it that stays without some rungs.
+func (to *lane) log(feed string, sheds, lost bool) {
+	switch {
+	case sheds && !to.sheds:
+		slog.Warn("holding back the top rungs, since the uplink or the origin is short", "feed", feed, "origin", to.origin.Name)
+	case !sheds && to.sheds:
+		slog.Info("every rung is live again", "feed", feed, "origin", to.origin.Name)
+		to.lost = false
+	case lost && !to.lost:
+		slog.Warn("footage has left the window without its top rungs", "feed", feed, "origin", to.origin.Name)
+		to.lost = true
+	}
+	to.sheds = sheds
+}
+
+func (to *lane) wake() {
+	select {
+	case to.posted <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Lanes) deliver(to *lane) {
+	defer close(to.done)
+	for l.life.Err() == nil {
+		l.mu.Lock()
+		to.queue.Beside(time.Now(), l.queues)
+		call, due := to.queue.Next(time.Now(), l.closed)
+		o, closed, empty := to.origin, l.closed, to.queue.Empty()
+		l.mu.Unlock()
+		if due && l.put(to, o, call) {
+			continue
+		}
+		if closed {
+			return
+		}
+		var again <-chan time.Time
+		if !empty {
+			again = time.After(shed.Step)
+		}
+		select {
+		case <-to.posted:
+		case <-again:
+		case <-l.life.Done():
+		}
+	}
+}
+
+// put makes a call, and is false if that must be tried again later.
+func (l *Lanes) put(to *lane, o venue.Origin, call shed.Call) (settled bool) {
+	ctx, cancel := context.WithTimeout(l.life, callTime)
+	defer cancel()
+	_, err := l.client.putParts(ctx, o, call.ID, call.Seq, partsCall{tracks: call.Rungs, first: call.First, parts: call.Parts})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch refusal, refused := errors.AsType[*Refusal](err); {
+	case err == nil:
+		to.queue.Taken(time.Now(), call)
+	case Gone(err), refused && refusal.Status == http.StatusNotFound: // if the take goes on, its base declares it again
+		to.queue.Forget(call.ID)
+	case refused && refusal.Status == http.StatusPreconditionFailed:
+		to.queue.Restart(call)
+	case refusedForGood(err):
+		slog.Warn("an origin has refused higher rungs", "feed", call.ID.Feed, "seq", call.Seq, "rungs", call.Rungs.String(), "origin", o.Name, "why", err)
+		to.queue.GiveUp(call)
+	default:
+		return false
+	}
+	return true
 }
 
 // declared is the tracks of a parcel that has all of its feed's.
@@ -65,5 +267,17 @@ func (p Parcel) only(all, some media.Tracks) Parcel {
 	return p
 }
 
-// followsBase tells whether a parcel has only higher rungs. Its take has then been declared already.
-func (p Parcel) followsBase() bool { return p.Tracks != 0 && !p.Tracks.Has(0) }
+// higher is a parcel's higher rungs, each up to where it has dropped out.
+func (p Parcel) higher(id media.ID, all media.Tracks) shed.Footage {
+	f := shed.Footage{ID: id, Seq: p.Seq}
+	for rung := range (all &^ all.Base()).All() {
+		for _, part := range p.Parts {
+			video := part[all.Place(rung)]
+			if len(video) == 0 && len(part[0]) > 0 {
+				break
+			}
+			f.Rungs[rung] = append(f.Rungs[rung], video)
+		}
+	}
+	return f
+}

@@ -20,12 +20,12 @@ func TestTheBaseIsOnTimeWhileHigherRungsAreStuckAndTheyComeLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const seqs, stuck = 8, 10 * time.Second
 		var mu sync.Mutex
-		began, parts := time.Now(), map[string]int{} // taken, by tracks
+		began, parts := time.Now(), map[string]int{} // taken, by track
 		listener := &pipes{conns: make(chan net.Conn)}
 		origin := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			tracks, sizes := r.URL.Query().Get("tracks"), strings.Split(r.URL.Query().Get("sizes"), ",")
-			if tracks == "1,2" {
+			if tracks != "" && tracks != "0,sound0" {
 				select {
 				case <-time.After(stuck - time.Since(began)):
 				case <-r.Context().Done():
@@ -34,12 +34,14 @@ func TestTheBaseIsOnTimeWhileHigherRungsAreStuckAndTheyComeLater(t *testing.T) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			parts[tracks] += len(sizes) / 2
+			for track := range strings.SplitSeq(tracks, ",") {
+				parts[track] += len(sizes) / (strings.Count(tracks, ",") + 1)
+			}
 			_, _ = w.Write([]byte("{}"))
 		})}}
 		origin.StartTLS()
 		defer origin.Close()
-		c := New(&venue.Venue{Origins: []venue.Origin{{Name: "o0", Address: "127.0.0.1:1"}}}, origin.Client().Transport.(*http.Transport).TLSClientConfig)
+		c := New(&venue.Venue{Ladder: smallLadder[:3], WindowSeconds: 30, WindowMB: 1024, Origins: []venue.Origin{{Name: "o0", Address: "127.0.0.1:1"}}}, origin.Client().Transport.(*http.Transport).TLSClientConfig)
 		c.DialWith(func(context.Context, string, string) (net.Conn, error) { return listener.dial(), nil })
 		defer c.Close()
 
@@ -53,7 +55,7 @@ func TestTheBaseIsOnTimeWhileHigherRungsAreStuckAndTheyComeLater(t *testing.T) {
 			out.Post(Parcel{Feed: feed, Seq: n / media.Parts, Parts: filmed, Sent: len(filmed) - 1})
 			synctest.Wait()
 			mu.Lock()
-			if parts["0,sound0"] != n+1 {
+			if parts["0"] != n+1 || parts["sound0"] != n+1 {
 				t.Errorf("after part %d the origin has %v", n, parts)
 			}
 			mu.Unlock()
@@ -62,7 +64,7 @@ func TestTheBaseIsOnTimeWhileHigherRungsAreStuckAndTheyComeLater(t *testing.T) {
 		out.Close()
 		mu.Lock()
 		defer mu.Unlock()
-		if parts["1,2"] < seqs*media.Parts {
+		if min(parts["1"], parts["2"]) < seqs*media.Parts {
 			t.Errorf("in the end the origin has %v", parts)
 		}
 	})

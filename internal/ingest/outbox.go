@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // liveSeqs is how many of a camera's newest seqs fans may still be waiting for. An older one is of use only to a cut or a rewind.
@@ -32,8 +33,10 @@ type Put func(context.Context, Parcel) error
 
 // PutParcel is PutParts as a Put.
 func (c *Client) PutParcel(ctx context.Context, p Parcel) error {
-	_, err := c.putParcel(ctx, p)
-	return err
+	return c.putParcel(ctx, p, func(ctx context.Context, o venue.Origin, id media.ID, first int, _ time.Time) error {
+		_, err := c.putParts(ctx, o, id, p.Seq, partsCall{tracks: p.Tracks, first: first, parts: p.Parts[first:]})
+		return err
+	})
 }
 
 // Outbox stands between one camera, which cannot wait, and origins that may be slow or away.
@@ -116,10 +119,6 @@ func (p Parcel) including(earlier Parcel) Parcel {
 }
 
 func (p Parcel) lose(why error) {
-	if p.followsBase() {
-		slog.Warn("footage has only its lowest rung", "feed", p.Feed.Name, "seq", p.Seq, "why", why)
-		return
-	}
 	slog.Error("footage is lost", "feed", p.Feed.Name, "seq", p.Seq, "why", why)
 }
 
@@ -178,9 +177,6 @@ func (o *Outbox) settle(p Parcel, err error) (kept bool) {
 	defer o.mu.Unlock()
 	switch {
 	case err == nil:
-		return false
-	case Gone(err) && p.followsBase(): // the base will hear of it too, and go on as a new take
-		o.queue = slices.DeleteFunc(o.queue, func(other Parcel) bool { return other.Feed.Name == p.Feed.Name })
 		return false
 	case Gone(err):
 		slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.Feed.Name)

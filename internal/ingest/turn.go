@@ -2,48 +2,106 @@ package ingest
 
 import (
 	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/net/backhaul"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // A caller goes on once one origin has a part, so its next call to a slower origin would overtake the last. That origin would
-// refuse it, and be sent the whole segment again, which makes it slower still. So the calls to each origin take turns.
+// refuse it, and be sent the whole segment again, which makes it slower still. So the calls to each origin take turns, and those
+// that are waiting become one. An origin that is behind then has fewer calls to answer, and not more.
 
 // turn is one call's first try at one origin.
 type turn struct {
 	over <-chan struct{}
 	end  func()
+
+	// The client's lock guards the rest.
+	after *turn // the one that it waits for
+	seq   int
+	// first is the part that it starts from, and revised says that a declaration goes before it.
+	first   int
+	revised bool
+	// unattended says that its caller has gone on, and merged that a later call has its parts.
+	begun, unattended, merged bool
 }
 
 // turns has one for each origin, by name.
-type turns map[string]turn
+type turns map[string]*turn
 
-// takeTurns returns those of a feed's last call, and those of a new one.
-func (c *Client) takeTurns(f Feed) (before, mine turns) {
-	mine = turns{}
-	for _, o := range c.origins() {
-		over := make(chan struct{})
-		mine[o.Name] = turn{over, sync.OnceFunc(func() { close(over) })}
-	}
+var errMerged = Refuse(http.StatusAlreadyReported, "a later call has these parts")
+
+// takeTurns queues a parcel's calls.
+func (c *Client) takeTurns(p Parcel) turns {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	lane := f.Name
-	if id := media.ParseID(f.Name); id.Take != 0 { // so that a camera's old takes leave nothing behind
-		lane = id.Feed + "~"
+	mine := turns{}
+	for _, o := range c.origins() {
+		over := make(chan struct{})
+		t := &turn{over: over, end: sync.OnceFunc(func() { close(over) }), seq: p.Seq, first: p.Sent, revised: p.Feed.Revised}
+		if p.Sent > 0 {
+			t.after = c.newest[p.Feed.Name][o.Name]
+		}
+		if last := t.after; last != nil && last.seq == t.seq && last.first > 0 && last.unattended && !last.begun {
+			last.merged, t.after, t.first, t.revised = true, last.after, min(t.first, last.first), t.revised || last.revised
+		}
+		mine[o.Name] = t
 	}
-	if before = c.newest[lane]; f.Length == 0 {
-		c.newest[lane] = mine
+	if p.Feed.Length == 0 {
+		c.newest[p.Feed.Name] = mine
 	}
-	return before, mine
+	return mine
 }
 
-// await returns when the turn is over, if there is one.
-func (t turn) await(ctx context.Context) {
-	if t.over != nil {
+// leave says that a call's caller has its answer.
+func (c *Client) leave(mine turns) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range mine {
+		t.unattended = true
+	}
+}
+
+// await returns when it is a call's turn.
+func (c *Client) await(ctx context.Context, t *turn) (first int, revised bool, _ error) {
+	c.mu.Lock()
+	after := t.after
+	c.mu.Unlock()
+	if after != nil {
 		select {
-		case <-t.over:
+		case <-after.over:
 		case <-ctx.Done():
 		}
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.begun, t.after = true, nil; t.merged {
+		return 0, false, errMerged
+	}
+	return t.first, t.revised, nil
+}
+
+// whileReceived lets one try at a call outlast its limit, up to callTime, for as long as the origin's machine receives it. To give up a call
+// ends its connection. A handshake costs an origin more than a part does, so one that is only slow would never catch up.
+func (c *Client) whileReceived(ctx context.Context) (_ context.Context, watch, cancel func()) {
+	ctx, end := context.WithTimeout(context.WithoutCancel(ctx), callTime)
+	forget := context.AfterFunc(c.life, end)
+	var conn atomic.Pointer[tls.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		secure, _ := got.Conn.(*tls.Conn)
+		conn.Store(secure)
+	}})
+	watch = func() {
+		for sleep.For(ctx, partTime) {
+			if secure := conn.Load(); secure == nil || !backhaul.Received(secure.NetConn(), partTime) {
+				end()
+			}
+		}
+	}
+	return ctx, watch, func() { forget(); end() }
 }

@@ -59,7 +59,7 @@ func partsKeepTheirTurns(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		if part != "" {
-			taken = append(taken, part)
+			taken = append(taken, part+":"+r.URL.Query().Get("sizes"))
 		}
 		_, _ = w.Write([]byte("{}"))
 	})
@@ -80,7 +80,7 @@ func partsKeepTheirTurns(t *testing.T) {
 	c.calls.Wait()
 	mu.Lock()
 	defer mu.Unlock()
-	if !slices.Equal(taken, []string{"0", "1", "2", "3"}) {
+	if !slices.Equal(taken, []string{"0:64", "1:64,64,64"}) { // those that waited go together
 		t.Errorf("the slow origin was sent the parts %v", taken)
 	}
 }

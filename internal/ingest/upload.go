@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // uploadPatience is for how long an upload waits for an origin while no other has all of it. That outlasts the restart of a process.
 const uploadPatience = 4 * callTime
+
+// FirstTracks are those of a replay that fans cannot wait for: the base, and the rung that most of them are granted.
+const FirstTracks = media.AllSides | 1<<0 | 1<<1
 
 // Upload is a whole replay, ready to be sent.
 type Upload struct {
@@ -56,48 +63,125 @@ func (c *Client) Upload(ctx context.Context, u Upload) (savedOn []string, _ erro
 
 // uploadTo sends an origin what it lacks, until it says that it has saved all. It may lose its disk meanwhile.
 func (c *Client) uploadTo(ctx context.Context, o venue.Origin, u Upload, savedElsewhere *atomic.Bool) error {
-	id := media.ParseID(u.Name)
-	try := func(call func(context.Context) error) error {
-		ctx, cancel := context.WithTimeout(ctx, callTime)
-		defer cancel()
-		if err := c.declare(ctx, o, id, u.Feed); err != nil {
-			return err
-		}
-		return call(ctx)
-	}
-	step := func(call func(context.Context) error) error {
-		for began := time.Now(); ; {
-			err, patience := try(call), uploadPatience
-			if savedElsewhere.Load() {
-				patience = grace
-			}
-			if refusal, ok := errors.AsType[*Refusal](err); err == nil || ok && refusal.final() || time.Since(began) >= patience || !sleep.For(ctx, retry) {
-				return err
-			}
-		}
-	}
+	to := uploader{c, o, u, savedElsewhere}
 	var held Status
 	for range 3 {
+		var lacks []int
 		for seq := range u.Length {
-			if _, has := slices.BinarySearch(held.Seqs, seq); has && len(held.Seqs) < u.Length { // with all of them, it is not known which are unsaved
-				continue
+			if _, has := slices.BinarySearch(held.Seqs, seq); !has || len(held.Seqs) == u.Length { // with all of them, it is not known which are unsaved
+				lacks = append(lacks, seq)
 			}
-			parts, err := u.Seq(seq)
-			if err == nil {
-				err = step(func(ctx context.Context) error { return c.putParts(ctx, o, id, seq, 0, 0, parts) })
-			}
-			if err != nil {
-				return err
-			}
-			u.Progress(seq + 1)
 		}
-		if err := step(func(ctx context.Context) error {
+		if err := to.send(ctx, lacks); err != nil {
+			return err
+		}
+		if err := to.step(ctx, func(ctx context.Context, _ Declared) error {
 			return c.callJSON(ctx, o, http.MethodGet, feedURL(u.Name), nil, &held)
 		}); err != nil || held.Saved {
 			return err
 		}
 	}
 	return errors.New("it keeps losing what it has saved")
+}
+
+// uploader sends a replay to one origin.
+type uploader struct {
+	client *Client
+	origin venue.Origin
+	Upload
+	savedElsewhere *atomic.Bool
+}
+
+// send sends some seqs. If fans may be watching and the origin is short, it sends all of them up to rung 1 first, and then a rung at a time.
+func (u uploader) send(ctx context.Context, seqs []int) error {
+	owed := make([]media.Tracks, u.Length)
+	var short atomic.Bool
+	err := u.each(ctx, seqs, &short, func(ctx context.Context, seq int) error {
+		err := u.put(ctx, seq, func(all media.Tracks, d Declared) media.Tracks {
+			if owed[seq] = 0; d.Short && !u.WhenWhole {
+				owed[seq] = all &^ FirstTracks
+				short.Store(true)
+			}
+			return all &^ owed[seq]
+		})
+		if err == nil {
+			u.Progress(seq + 1)
+		}
+		return err
+	})
+	for rung := media.Track(2); err == nil && rung.IsRung(); rung++ {
+		for _, seq := range seqs {
+			if err == nil && owed[seq].Has(rung) {
+				err = u.put(ctx, seq, func(media.Tracks, Declared) media.Tracks { return 1 << rung })
+			}
+		}
+	}
+	return err
+}
+
+// each calls f for some seqs in turn. If fans may be watching, a slow disk's answer holds up the next for only a slot, and a short
+// origin's for a slot less than a seq plays.
+func (u uploader) each(ctx context.Context, seqs []int, short *atomic.Bool, f func(context.Context, int) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, seq := range seqs {
+		answered, answer := context.WithCancel(ctx)
+		calls.Go(func() error {
+			err := f(ctx, seq)
+			if err == nil {
+				answer()
+			}
+			return err
+		})
+		if u.WhenWhole {
+			<-answered.Done()
+		} else if sleep.For(answered, plan.Slot) && short.Load() {
+			sleep.For(answered, plan.SegmentTime-2*plan.Slot)
+		}
+		if answer(); ctx.Err() != nil {
+			return cmp.Or(calls.Wait(), ctx.Err())
+		}
+	}
+	return calls.Wait()
+}
+
+// put sends some of a seq's tracks, which it picks anew for each try.
+func (u uploader) put(ctx context.Context, seq int, pick func(all media.Tracks, d Declared) media.Tracks) error {
+	parts, err := u.Seq(seq)
+	if err != nil {
+		return err
+	}
+	whole := Parcel{Feed: u.Feed, Parts: parts}
+	all := whole.declared()
+	return u.step(ctx, func(ctx context.Context, d Declared) error {
+		call := partsCall{parts: parts}
+		if some := pick(all, d); some != all {
+			call = partsCall{tracks: some, parts: whole.only(all, some).Parts, short: true}
+		}
+		_, err := u.client.putParts(ctx, u.origin, media.ParseID(u.Name), seq, call)
+		return err
+	})
+}
+
+// step declares the replay and makes a call, and keeps trying both for some time.
+func (u uploader) step(ctx context.Context, call func(context.Context, Declared) error) error {
+	try := func() error {
+		ctx, cancel := context.WithTimeout(ctx, callTime)
+		defer cancel()
+		declared, err := u.client.declare(ctx, u.origin, media.ParseID(u.Name), u.Feed)
+		if err != nil {
+			return err
+		}
+		return call(ctx, declared)
+	}
+	for began := time.Now(); ; {
+		err, patience := try(), uploadPatience
+		if u.savedElsewhere.Load() {
+			patience = grace
+		}
+		if refusal, ok := errors.AsType[*Refusal](err); err == nil || ok && refusal.final() || time.Since(began) >= patience || !sleep.For(ctx, retry) {
+			return err
+		}
+	}
 }
 
 // Room is the most that a new upload may take on any origin.

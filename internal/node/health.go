@@ -95,10 +95,14 @@ func (n *Node) checkLoops(ctx context.Context) {
 // a tired node stays healthy and ready, and leaves to other nodes what they can do for it.
 func (n *Node) Tired() bool { return n.tired.Load() }
 
+// Strained is an early sign of that.
+func (n *Node) Strained() bool { return n.strained.Load() }
+
 func (n *Node) watchLag(ctx context.Context) {
 	var meter lag.Meter
 	for began := time.Now(); sleep.For(ctx, lag.Every); {
 		meter.Woke(time.Since(began))
+		n.strained.Store(meter.Strained())
 		if was := n.tired.Swap(meter.Tired()); !was && meter.Tired() {
 			slog.Warn("short of processor time", "node", n.Name)
 		} else if was && !meter.Tired() {

@@ -53,6 +53,7 @@ type Node struct {
 	layout      atomic.Pointer[func() *topology.Topology] // of venue
 	addresses   atomic.Pointer[func() *venue.Addresses]   // likewise
 	tired       atomic.Bool
+	strained    atomic.Bool
 
 	reloading sync.Mutex // guards sockets, and keeps them in step with venue
 	sockets   []*socket

@@ -101,6 +101,9 @@ func httpStatus(err error) int {
 	return http.StatusInternalServerError
 }
 
+// headers, as a call's value, go in the answer's header and not its body.
+type headers map[string]string
+
 // answer makes a call once the catalog is in a state to take it.
 func (o *origin) answer(state func(*catalog.Catalog) bool, c call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -114,6 +117,12 @@ func (o *origin) answer(state func(*catalog.Catalog) bool, c call) http.HandlerF
 			slog.Warn("refused", "call", r.Method+" "+r.URL.Path, "error", err)
 			http.Error(w, err.Error(), httpStatus(err))
 			return
+		}
+		if some, are := value.(headers); are {
+			for name, text := range some {
+				w.Header().Set(name, text)
+			}
+			value = nil
 		}
 		w.Header().Set("Content-Type", "application/json")
 		if w.WriteHeader(status); value != nil {
@@ -164,6 +173,8 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if f.Length == 0 {
 		d, _ := o.describe(id)
 		declared.Stamp, declared.After = d.Stamps.High, d.AfterCutoff
+	} else {
+		declared.Short = o.short()
 	}
 	return http.StatusOK, declared, err
 }
@@ -221,6 +232,9 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if d.Kind == media.Replay && some&^ingest.FirstTracks != 0 {
+		defer o.yield(r.Context(), time.Now())
+	}
 	var sizes []int
 	first, err := strconv.Atoi(query.Get("part"))
 	err = errors.Join(err, json.Unmarshal([]byte("["+query.Get("sizes")+"]"), &sizes))
@@ -236,7 +250,17 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 		return 0, nil, err
 	}
 	status, err := o.putParts(r.Context(), d, ref.Seq, some, first, slices.Collect(slices.Chunk(videos, some.Len())))
-	return status, nil, err
+	var watched media.Tracks
+	o.look(func(now time.Time) {
+		if watched = o.catalog.Watched(now, d.ID()); query.Has(ingest.ShortQuery) {
+			o.catalog.HoldsBack(now, d.ID())
+		}
+	})
+	answer := headers{ingest.WatchedHeader: watched.String()}
+	if o.node.Strained() {
+		answer[ingest.TiredHeader] = "1"
+	}
+	return status, answer, err
 }
 
 // tracksIn reads which of a take's tracks a call brings.

@@ -24,7 +24,7 @@ import (
 // full name alone.
 const settleTime = time.Second
 
-// trailTime is how long a cut waits, in all, for higher rungs that trail their base. It then does without them.
+// trailTime is how long a cut waits, in all, for higher rungs that trail their base. It then does without them for now.
 const trailTime = 500 * time.Millisecond
 
 // angle is one replay of a cut, and what it is made from.
@@ -127,7 +127,7 @@ func (o *origin) makeReplays(ctx context.Context, settled ingest.Cut) (media.ID,
 				run, i := a.footage.Source(seq)
 				o.awaitDisk(context.WithoutCancel(ctx), func(now time.Time) bool { return o.catalog.MayHold(now, began, run, i) })
 				source, parts := o.tracksFor(context.WithoutCancel(ctx), began.Add(trailTime), run, i)
-				err = cmp.Or(err, o.cutSeq(a.Description, seq, source, parts))
+				err = cmp.Or(err, o.cutFirst(a.Description, seq, run, i, source, parts))
 				run.Seqs[i] = nil // or it would stay in memory for as long as the disk takes
 			}
 		}
@@ -141,7 +141,7 @@ func (o *origin) tracksFor(ctx context.Context, by time.Time, run catalog.Footag
 	defer cancel()
 	var more bool
 	find := func(time.Time) { tracks, parts, more = o.catalog.Tracks(run, seq) }
-	if o.look(find); more {
+	if o.look(find); more && !o.holdsBack(run.From.ID()) {
 		_ = o.await(ctx, func(now time.Time) (bool, error) { find(now); return !more, nil })
 	}
 	return tracks, parts
@@ -309,6 +309,9 @@ func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, p
 		}
 		return o.sign(a, seq, t, nil, videos), err
 	})
+	if err == nil && tracks[0] == nil {
+		err = o.addHeld(context.Background(), a, seq, tracks)
+	}
 	if err != nil {
 		return err
 	}

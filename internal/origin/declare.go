@@ -54,9 +54,14 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}
-	if d.Cadence, d.Renditions, err = o.tracksOf(f); err == nil {
-		err = o.signRenditions(&d)
+	if d.Cadence, d.Renditions, err = o.tracksOf(f); err != nil {
+		return d, err
 	}
+	if known, err := o.describe(id); err == nil && known.SameMedia(d) { // a camera declares itself at each seq
+		d.Renditions, d.LayoutProof = known.Renditions, known.LayoutProof
+		return d, nil
+	}
+	err = o.signRenditions(&d)
 	return d, err
 }
 

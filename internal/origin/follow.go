@@ -74,7 +74,9 @@ func (o *origin) copyFrom(ctx context.Context, index int, other venue.Origin) {
 	asking.Go(func() { o.copyUnfinished(ctx, index, copier, other) })
 	var a media.Announcement
 	for o.await(ctx, func(now time.Time) (ok bool, _ error) { a, ok = o.catalog.NextCopy(now, index); return ok, nil }) == nil {
+		began := time.Now()
 		o.copy(ctx, index, copier, other, a)
+		o.yield(ctx, began)
 	}
 }
 
@@ -159,6 +161,7 @@ func (o *origin) fetchCopy(ctx context.Context, client *http.Client, from venue.
 
 // serveCopy gives a peer one track of a seq as it is saved, or as far as it has come.
 func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
+	defer o.yield(r.Context(), time.Now()) // the peer waits for the answer's end
 	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) {
 		t, ok := media.ParseTrack(r.PathValue("track"))
 		if !ok {

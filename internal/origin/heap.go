@@ -18,8 +18,11 @@ const spareBytes = 448 << 20
 func boundHeap(ctx context.Context, n *node.Node) {
 	debug.SetGCPercent(25) // or the window, which is nearly all of the heap and costs nothing to scan, would count twice
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for sleep.For(ctx, tickEvery) {
+	for was := 0; sleep.For(ctx, tickEvery); {
 		metrics.Read(live)
-		debug.SetMemoryLimit(int64(max(n.Venue().WindowMB<<20+memoryBytes+spareBytes, int(live[0].Value.Uint64())*11/10)))
+		if limit := max(n.Venue().WindowMB<<20+memoryBytes+spareBytes, int(live[0].Value.Uint64())*11/10); limit != was { // setting it stops the world
+			debug.SetMemoryLimit(int64(limit))
+			was = limit
+		}
 	}
 }

@@ -57,6 +57,7 @@ type origin struct {
 	mu      sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	catalog *catalog.Catalog
 	clients []*client
+	thin    []thinSeq
 	changed chan struct{} // closed, and replaced, after each update
 }
 
@@ -105,6 +106,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	}
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })
+	work.Go(func() { o.topUp(ctx) })
 	work.Go(func() { o.checkDisk(ctx) })
 	work.Go(func() { o.keepSuccessions(ctx) })
 	work.Go(func() { o.attest(ctx, o.challenges) })
@@ -168,7 +170,9 @@ func (o *origin) tick(ctx context.Context) {
 	defer loop.Rest()
 	for sleep.For(ctx, tickEvery) {
 		o.update(func(now time.Time) {
-			o.catalog.Tick(now, o.limits())
+			if o.catalog.Tick(now, o.limits()); o.node.Tired() {
+				o.catalog.Tired(now)
+			}
 			o.supplyWaiting(now)
 		})
 		o.partials.expire(time.Now())

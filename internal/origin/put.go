@@ -75,8 +75,12 @@ func (o *origin) putParts(ctx context.Context, d media.Description, seq int, som
 		parts = append(parts, parts[len(parts)-1])
 	}
 	starts := make([]float64, media.MaxTracks)
-	tracks, err := eachTrack(o.places(d), some, func(t media.Track) (*media.Segment, error) {
-		before, err := o.partsBefore(d.ID().TrackRef(seq, t), first)
+	bytes := 0
+	for _, video := range slices.Concat(parts...) {
+		bytes += len(video)
+	}
+	tracks, err := buildTracks(o.places(d), some, bytes >= sideBySideBytes, func(t media.Track) (*media.Segment, error) {
+		before, err := o.segmentBefore(d.ID().TrackRef(seq, t), first)
 		if err != nil {
 			return nil, err
 		}
@@ -87,17 +91,32 @@ func (o *origin) putParts(ctx context.Context, d media.Description, seq int, som
 				return nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v/%d: all tracks must end at the same part", d.ID(), seq)
 			}
 		}
-		segment := o.sign(d, seq, t, before, videos)
+		segment := before.With(o.node.Keys.ManifestKey(), d.Header(seq, t), first, videos)
 		starts[t], err = o.checkParts(d, segment.Parts, first)
 		return segment, err
 	})
 	if err == nil && len(parts[0][0]) > 0 {
 		err = o.alignedWithRest(d, seq, first, some&media.AllRungs, starts)
 	}
+	if err == nil && d.Kind == media.Replay && some&some.Base() == 0 {
+		err = o.addHeld(ctx, d, seq, tracks)
+	}
 	if err != nil {
 		return 0, err
 	}
 	return o.confirm(ctx, d, seq, tracks)
+}
+
+// addHeld completes some higher rungs of a replay's seq with the tracks that it has already, since a seq is saved as one file.
+func (o *origin) addHeld(ctx context.Context, d media.Description, seq int, tracks []*media.Segment) (err error) {
+	var held media.Tracks
+	o.look(func(time.Time) { held = o.catalog.Whole(d.ID(), seq) })
+	for t := range held.All() {
+		if int(t) < len(tracks) && tracks[t] == nil && err == nil {
+			tracks[t], err = o.get(ctx, d.ID().TrackRef(seq, t))
+		}
+	}
+	return err
 }
 
 // alignedWithRest checks where one part starts at some rungs, against each other and against a rung that has come by another call.
@@ -118,17 +137,17 @@ func (o *origin) alignedWithRest(d media.Description, seq, index int, rungs medi
 	return aligned(d.ID().Ref(seq, 0), starts)
 }
 
-// partsBefore finds the parts of a segment that come before the first of a call.
-func (o *origin) partsBefore(ref media.Ref, first int) ([]*media.Part, error) {
+// segmentBefore finds a segment that has the parts before the first of a call.
+func (o *origin) segmentBefore(ref media.Ref, first int) (*media.Segment, error) {
 	if first == 0 {
-		return nil, nil
+		return &media.Segment{}, nil
 	}
 	var segment *media.Segment
 	o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) })
 	if segment == nil || len(segment.Parts) < first || segment.Parts[first-1].Bytes == 0 {
 		return nil, ingest.Refuse(http.StatusPreconditionFailed, "%v lacks a part before part %d: send it again from part 0", ref, first)
 	}
-	return segment.Parts[:first], nil
+	return segment, nil
 }
 
 // checkParts tells why a segment's parts, from the first new one on, cannot be published. It returns where their video starts.
@@ -246,10 +265,21 @@ func (o *origin) places(d media.Description) int { return cmp.Or(len(d.Rendition
 // eachTrack makes some of a seq's segments side by side, since digests take most of the time. It returns them in a list by track
 // of some length.
 func eachTrack(places int, some media.Tracks, build func(media.Track) (*media.Segment, error)) ([]*media.Segment, error) {
+	return buildTracks(places, some, true, build)
+}
+
+// sideBySideBytes take half a millisecond to hash. For fewer, waking other threads costs more than it saves.
+const sideBySideBytes = 1 << 20
+
+func buildTracks(places int, some media.Tracks, sideBySide bool, build func(media.Track) (*media.Segment, error)) ([]*media.Segment, error) {
 	tracks, errs := make([]*media.Segment, places), make([]error, places)
 	var building sync.WaitGroup
 	for t := range some.All() {
-		building.Go(func() { tracks[t], errs[t] = build(t) })
+		if one := func() { tracks[t], errs[t] = build(t) }; sideBySide {
+			building.Go(one)
+		} else {
+			one()
+		}
 	}
 	building.Wait()
 	return tracks, cmp.Or(errs...)

@@ -109,6 +109,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 func (o *origin) fetch(c *client, f proto.Fetch) (where catalog.Whereabouts) {
 	o.look(func(now time.Time) {
 		c.forget(f.Ref)
+		o.catalog.Asked(now, f.Ref)
 		switch where = o.answerFetch(now, c, &f); {
 		case where == catalog.Coming && len(c.waiting) < maxOpen:
 			c.waiting = append(c.waiting, f)

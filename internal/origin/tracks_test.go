@@ -195,3 +195,50 @@ func TestASoundThatTheFirstsHeaderWouldNotDecodeIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACutOfShedFootagePlaysAtOnceAndGainsItsRungsWhenTheyAreFilledIn(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 2, oneOrigin)
+	r.Start("o0", origin.Run)
+	c, l := r.Client(node.EncoderFolder), r.StartLink(0, nil)
+	for seq := range 2 {
+		rig.Must(t, putTracks(t, c, withSound, seq, base))
+	}
+	_, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", FirstSeq: new(0), Seconds: 4})
+	rig.Must(t, err)
+	wantTracks(t, l, "goal", 1, base)
+	rig.Must(t, putTracks(t, c, withSound, 0, media.TracksOf(1)))
+	wantTracks(t, l, "goal", 0, base|media.TracksOf(1))
+	rig.Must(t, putTracks(t, c, withSound, 0, media.TracksOf(2)))
+	rig.Must(t, putTracks(t, c, withSound, 1, media.TracksOf(1, 2)))
+	for seq := range 2 {
+		wantTracks(t, l, "goal", seq, base|media.TracksOf(1, 2))
+	}
+	waitFor(t, "it is saved again", func() bool {
+		s, _ := r.Client(node.OperatorFolder).Find(t.Context(), "goal")
+		return len(s.SavedOn) == 1
+	})
+	r.Stop("o0")
+	r.Start("o0", origin.Run)
+	l = r.StartLink(1, nil)
+	for seq := range 2 {
+		wantTracks(t, l, "goal", seq, base|media.TracksOf(1, 2))
+	}
+}
+
+func TestAReplaysSeqTakesHigherRungsByThemselves(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	c, clip := r.Client(node.EncoderFolder), withSound
+	clip.Name, clip.Length = "clip", 1
+	wantRefusal(t, putTracks(t, c, clip, 0, media.TracksOf(1)), http.StatusBadRequest, "at least the tracks 0,sound0")
+	rig.Must(t, putTracks(t, c, clip, 0, base))
+	rig.Must(t, putTracks(t, c, clip, 0, media.TracksOf(1)))
+	r.Stop("o0")
+	r.Start("o0", origin.Run)
+	rig.Must(t, putTracks(t, c, clip, 0, media.TracksOf(2))) // the others are on the disk alone
+	r.Stop("o0")
+	r.Start("o0", origin.Run)
+	wantTracks(t, r.StartLink(0, nil), "clip", 0, base|media.TracksOf(1, 2))
+}

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -76,7 +77,19 @@ func RunPackager(ctx context.Context, players, dir string, beat time.Time, line 
 		return p.put(parcel.Feed.Name, parcel.Feed.Length, parcel.Seq, parcel.Parts)
 	}
 	camera := func(ctx context.Context) studio.Queue { return ingest.NewOutbox(ctx, put, liveWindow) }
-	return studio.Play(ctx, s, studio.Destination{Put: put, Camera: camera}, beat, line)
+	replay := func(_ context.Context, u ingest.Upload) error {
+		for seq := range u.Length {
+			parts, err := u.Seq(seq)
+			if err == nil {
+				err = p.put(media.ParseID(u.Name).Feed, u.Length, seq, parts)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return studio.Play(ctx, s, studio.Destination{Replay: replay, Camera: camera}, beat, line)
 }
 
 // RunCrowd plays one part of the crowd of the drill in dir.

@@ -130,7 +130,7 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, ref.Seq)
 	case ref.Seq < t.floor:
 		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", ref, t.front+1)
-	case isLive(t) && len(t.sets)+len(t.begun) > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
+	case isLive(t) && len(t.sets)+t.begun[t.front].parts() > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
 		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), t.front, ref.Seq)
 	case isLive(t) && c.awaitsLaterEncoder(now, t):
 		return false, refuse(ErrTooSoon, "a later encoder had %s when this origin stopped, and has %v to return", t.Feed, OffAirAfter)

@@ -106,6 +106,7 @@ type Catalog struct {
 	newBounds  bool      // a reload has lowered them since replays last expired
 	expireAt   time.Time
 	probe      probe
+	tiredUntil time.Time // see demand.go
 
 	event        media.Event // the newest
 	eventWrite   write
@@ -121,6 +122,7 @@ type Catalog struct {
 
 type take struct {
 	media.Description
+	demand
 	sets  map[int]*set
 	begun map[int]*begunSeq
 	size  int // the bytes of all sets

@@ -245,7 +245,11 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 		if s.failedAt[from] && s.readable() { // so that a third origin has its turn
 			due = due.Add(copyAgain)
 		}
-		wanted := s.heldBy[from] != 0 && (s.state == absent || s.state == unreadable || s.gainsFrom(from)) && !now.Before(due) && (room || s.take.Kind == media.Live)
+		heldBack := c.heldBack(now, s.take)
+		if heldBack { // it is most likely on its way, and a copy would slow it further
+			due = due.Add(copyAgain)
+		}
+		wanted := s.heldBy[from] != 0 && (s.state == absent || s.state == unreadable || s.gainsFrom(from) && !heldBack) && !now.Before(due) && (room || s.take.Kind == media.Live)
 		if wanted && (best == nil || sooner(s, best) < 0) {
 			best = s
 		}

@@ -124,6 +124,14 @@ func (c *Catalog) publishLive(now, born time.Time, t *take, more []*media.Segmen
 	return nil
 }
 
+// Whole is the tracks of a seq that are all here.
+func (c *Catalog) Whole(id media.ID, seq int) media.Tracks {
+	if s := c.setOf(id, seq); s.held() {
+		return s.Whole()
+	}
+	return 0
+}
+
 // here is all that this origin has of a camera's seq.
 func (t *take) here(seq int) (media.Announcement, []*media.Segment) {
 	if s := t.sets[seq]; s.held() {

@@ -38,5 +38,8 @@ func (m *Meter) Woke(now time.Duration) {
 	m.tired = m.lost > tiredAbove || m.tired && m.lost > restedBelow
 }
 
+// Strained tells whether the process has lately lost more time than a rested one does. It is true sooner than Tired.
+func (m *Meter) Strained() bool { return m.lost > restedBelow }
+
 // Tired is as of the last Woke.
 func (m *Meter) Tired() bool { return m.tired }

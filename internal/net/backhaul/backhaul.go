@@ -23,6 +23,13 @@ const mostUnsentBytes = 32 << 10
 // it can be cancelled. Except on Linux, it does nothing.
 func QueueLittle(conn net.Conn) { control(conn, queueLittle) }
 
+// Received tells whether the other machine has acknowledged all that was written, or anything within some time. Its program may be too
+// busy to answer, but the connection is sound. Except on Linux, it is false.
+func Received(conn net.Conn, within time.Duration) (ok bool) {
+	control(conn, func(fd uintptr) { ok = received(fd, within) })
+	return ok
+}
+
 func control(conn net.Conn, set func(fd uintptr)) {
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {

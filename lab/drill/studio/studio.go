@@ -27,14 +27,14 @@ const (
 	Lead = 3 * plan.SegmentTime
 	// A replay is generated this long before it is due.
 	makeAheadS = 3
-	// A replay's segment that no origin has taken in this time is given up.
+	// A replay that no origin has taken in this time is given up.
 	patience = time.Minute
 )
 
 // Destination takes a studio's feeds.
 type Destination struct {
-	// Put takes a replay's seq.
-	Put ingest.Put
+	// Replay takes a whole replay.
+	Replay func(context.Context, ingest.Upload) error
 	// Camera starts the queue of one live feed.
 	Camera func(context.Context) Queue
 }
@@ -70,7 +70,11 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 			return err
 		}
 	}
-	return Play(ctx, s, Destination{Put: client.PutParcel, Camera: func(ctx context.Context) Queue { return client.NewLanes(ctx) }}, beat, line)
+	replay := func(ctx context.Context, u ingest.Upload) error {
+		_, err := client.Upload(ctx, u)
+		return err
+	}
+	return Play(ctx, s, Destination{Replay: replay, Camera: func(ctx context.Context) Queue { return client.NewLanes(ctx) }}, beat, line)
 }
 
 // Play is Run for feeds that go somewhere other than the origins.
@@ -99,9 +103,7 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 		case feed.ReadyS > 0:
 			later = append(later, feed)
 		default:
-			for seq := range feed.Segments {
-				s.upload(ctx, feed, seq, s.generate(feed, seq))
-			}
+			s.upload(ctx, feed, func(seq int) []ingest.Part { return s.generate(feed, seq) })
 		}
 	}
 	var opening, running sync.WaitGroup
@@ -153,28 +155,22 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 	for seq := range segments {
 		segments[seq] = s.generate(feed, seq)
 	}
-	if !clock.Reach(ctx, feed.ReadyS) {
-		return
-	}
-	for seq, parts := range segments {
-		// Each goes out ahead of the next, but a slow disk's confirmation holds up none.
-		confirmed, stop := context.WithCancel(ctx)
-		go func() { s.upload(ctx, feed, seq, parts); stop() }()
-		sleep.For(confirmed, plan.Slot)
+	if clock.Reach(ctx, feed.ReadyS) {
+		s.upload(ctx, feed, func(seq int) []ingest.Part { return segments[seq] })
 	}
 }
 
-// upload keeps trying, as kestrel publish does.
-func (s studio) upload(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part) {
+// upload keeps trying, since a scenario may have all origins down for longer than an upload waits.
+func (s studio) upload(ctx context.Context, feed scenario.Feed, parts func(seq int) []ingest.Part) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
-		err := s.to.Put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts})
-		if err == nil {
-			return
-		}
+	u := ingest.Upload{Feed: s.declaration(feed), Seq: func(seq int) ([]ingest.Part, error) { return parts(seq), nil }, Progress: func(int) {}}
+	if !s.seeks {
+		u.Name = media.ID{Feed: feed.ID, Take: ingest.NewTake()}.String()
+	}
+	for err := s.to.Replay(ctx, u); err != nil; err = s.to.Replay(ctx, u) {
 		if !sleep.For(ctx, plan.Slot) {
-			slog.Warn("no origin took a replay's segment", "feed", feed.ID, "seq", seq, "error", err)
+			slog.Warn("no origin took a replay", "feed", feed.ID, "error", err)
 			return
 		}
 	}

@@ -1,0 +1,351 @@
+package ingest
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// The standard ladder at a tenth of its rates, so that the tests copy few bytes. It has 2,760 kbit/s in all.
+var smallLadder = plan.Ladder{80, 140, 240, 400, 700, 1200}
+
+// bottleneck is shared evenly by the calls that are crossing it.
+type bottleneck struct {
+	turn chan struct{}
+	kbps atomic.Int64
+	// callBytes is what a call costs by itself.
+	callBytes int
+}
+
+func newBottleneck(callBytes int) *bottleneck {
+	b := &bottleneck{turn: make(chan struct{}, 1), callBytes: callBytes}
+	b.kbps.Store(1e6)
+	return b
+}
+
+func (b *bottleneck) cross(r *http.Request) error {
+	for left := int(r.ContentLength) + b.callBytes; left > 0 && r.Context().Err() == nil; left -= 1500 {
+		b.turn <- struct{}{}
+		time.Sleep(time.Duration(min(left, 1500)) * 8 * time.Millisecond / time.Duration(b.kbps.Load()))
+		<-b.turn
+	}
+	return r.Context().Err()
+}
+
+// hall has cameras, and origins that note when they got each part.
+type hall struct {
+	t         *testing.T
+	began     time.Time
+	ways      []*bottleneck // by origin
+	roundTrip time.Duration
+	unwatched string
+	tired     atomic.Bool
+
+	mu    sync.Mutex
+	came  map[stored][]time.Duration
+	calls []string // of replays
+}
+
+type stored struct {
+	origin, seq int
+	feed        string
+	rung        media.Track
+}
+
+func (h *hall) RoundTrip(r *http.Request) (*http.Response, error) {
+	origin, _ := strconv.Atoi(r.URL.Port())
+	time.Sleep(h.roundTrip)
+	if err := h.ways[origin].cross(r); err != nil {
+		return nil, err
+	}
+	w := httptest.NewRecorder()
+	h.serve(w, r, origin)
+	return w.Result(), nil
+}
+
+func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	path, query := strings.Split(r.URL.Path, "/"), r.URL.Query()
+	if !query.Has("part") {
+		_ = json.NewEncoder(w).Encode(map[string]bool{"short": h.tired.Load(), "saved": true})
+		return
+	}
+	_, _ = io.Copy(io.Discard, r.Body)
+	feed, tracks := media.ParseID(path[3]).Feed, strings.Split(query.Get("tracks"), ",")
+	if feed == "clip" {
+		h.calls = append(h.calls, path[4]+":"+query.Get("tracks"))
+		return
+	}
+	seq, _ := strconv.Atoi(path[4])
+	first, _ := strconv.Atoi(query.Get("part"))
+	for _, name := range tracks {
+		rung, _ := media.ParseTrack(name)
+		key := stored{origin, seq, feed, rung}
+		if len(h.came[key]) < first {
+			w.WriteHeader(http.StatusPreconditionFailed)
+			return
+		}
+		for len(h.came[key]) < first+(strings.Count(query.Get("sizes"), ",")+1)/len(tracks) {
+			h.came[key] = append(h.came[key], time.Since(h.began))
+		}
+	}
+	if feed != h.unwatched {
+		w.Header().Set(WatchedHeader, "0,1")
+	}
+	if h.tired.Load() {
+		w.Header().Set(TiredHeader, "1")
+	}
+}
+
+func newHall(t *testing.T, ways ...*bottleneck) *hall {
+	was := runtime.GOMAXPROCS(1) // the race detector can crash when two threads fire a bubble's timers at once
+	t.Cleanup(func() { runtime.GOMAXPROCS(was) })
+	return &hall{t: t, began: time.Now(), ways: ways, came: map[stored][]time.Duration{}}
+}
+
+func (h *hall) client() *Client {
+	v := &venue.Venue{Ladder: smallLadder, WindowSeconds: 60, WindowMB: 1024}
+	for i := range h.ways {
+		v.Origins = append(v.Origins, venue.Origin{Name: fmt.Sprint("o", i), Address: fmt.Sprint("origin:", i)})
+	}
+	c := New(v, nil)
+	c.http.Transport = h
+	return c
+}
+
+// film plays some cameras, named by their numbers, for so many seqs. Edit may change each part.
+func (h *hall) film(cameras, seqs int, edit func(seq, index int, part Part)) {
+	var filming sync.WaitGroup
+	for camera := range cameras {
+		filming.Go(func() {
+			c := h.client()
+			defer c.Close()
+			out := c.NewLanes(h.t.Context())
+			defer out.Close()
+			for seq := range seqs {
+				var parts []Part
+				for index := range media.Parts {
+					part := make(Part, len(smallLadder))
+					for rung, kbps := range smallLadder {
+						part[rung] = make([]byte, kbps.Bytes(media.PartTime))
+					}
+					if edit != nil {
+						edit(seq, index, part)
+					}
+					time.Sleep(time.Until(h.began.Add(filmedAt(seq, index))))
+					parts = append(parts, part)
+					out.Post(Parcel{Feed: Feed{Name: fmt.Sprint(camera)}, Seq: seq, Parts: parts, Sent: index})
+				}
+			}
+			time.Sleep(time.Second)
+		})
+	}
+	filming.Wait()
+}
+
+func filmedAt(seq, index int) time.Duration {
+	return time.Duration(seq*media.Parts+index+1) * media.PartTime
+}
+
+// squeeze narrows some ways between two times.
+func (h *hall) squeeze(from, to time.Duration, kbps int64, tires bool, ways ...*bottleneck) {
+	set := func(kbps int64, tired bool) {
+		h.tired.Store(tired)
+		for _, way := range ways {
+			way.kbps.Store(kbps)
+		}
+	}
+	time.AfterFunc(from, func() { set(kbps, tires) })
+	time.AfterFunc(to, func() { set(1e6, false) })
+}
+
+// lateness is how long after its filming the latest part of a segment came to the origin that had it first.
+func (h *hall) lateness(camera, seq int, rung media.Track) time.Duration {
+	best := time.Hour
+	for origin := range h.ways {
+		if came := h.came[stored{origin, seq, fmt.Sprint(camera), rung}]; len(came) == media.Parts {
+			var worst time.Duration
+			for index, at := range came {
+				worst = max(worst, at-filmedAt(seq, index))
+			}
+			best = min(best, worst)
+		}
+	}
+	return best
+}
+
+// tops has, for each of some seqs, the highest rung that fans could play live.
+func (h *hall) tops(camera, from, to int) (tops []int) {
+	for seq := from; seq < to; seq++ {
+		top := 0
+		for top < len(smallLadder)-1 && h.lateness(camera, seq, media.Track(top+1)) < time.Second {
+			top++
+		}
+		tops = append(tops, top)
+	}
+	return tops
+}
+
+func (h *hall) wantAll(cameras, seqs int) {
+	h.t.Helper()
+	for camera := range cameras {
+		for n := range seqs * len(smallLadder) * len(h.ways) {
+			key := stored{n % len(h.ways), n / len(h.ways) % seqs, fmt.Sprint(camera), media.Track(n / len(h.ways) / seqs)}
+			if len(h.came[key]) != media.Parts {
+				h.t.Fatalf("%+v has %d parts", key, len(h.came[key]))
+			}
+		}
+	}
+}
+
+// A squeeze lasts from seq 5 to seq 20.
+func TestWhateverIsShortTheBaseIsOnTimeAndTheShedRungsAreFilledInLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		cameras, callBytes int
+		kbps               int64
+		shared, tires      bool
+		leastTop           int
+	}{
+		"both origins' ports have 60%":  {cameras: 6, kbps: 10_000, leastTop: 3},
+		"both origins' ports have 15%":  {cameras: 6, kbps: 2500, leastTop: 1},
+		"processors that pay for calls": {cameras: 6, kbps: 4000, callBytes: 12_000, tires: true, leastTop: 1},
+		"an uplink has 50%":             {cameras: 1, kbps: 2800, shared: true, leastTop: 3},
+		"an uplink has 10%":             {cameras: 1, kbps: 550, shared: true, leastTop: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const seqs = 38
+				ways := []*bottleneck{newBottleneck(test.callBytes), newBottleneck(test.callBytes)}
+				if test.shared {
+					ways[1] = ways[0]
+				}
+				h := newHall(t, ways...)
+				h.squeeze(5*plan.SegmentTime, 20*plan.SegmentTime, test.kbps, test.tires, ways...)
+				h.film(test.cameras, seqs, nil)
+				settled := media.PartTime
+				if test.tires { // a part waits for the next, and all cameras' calls come at once
+					settled = 4 * media.PartTime
+				}
+				for camera := range test.cameras {
+					for seq := range seqs {
+						if late := h.lateness(camera, seq, 0); late > time.Second || late > settled && seq > 6 {
+							t.Errorf("camera %d: the base of seq %d was %v late", camera, seq, late)
+						}
+					}
+					tops, changes := h.tops(camera, 10, 20), 0
+					for i := range tops[1:] {
+						if tops[i+1] < tops[i] {
+							changes++
+						}
+					}
+					if slices.Min(tops) < test.leastTop || changes > 1 || slices.Min(h.tops(camera, 24, seqs)) < len(smallLadder)-1 {
+						t.Errorf("camera %d had the top rungs %v", camera, h.tops(camera, 0, seqs))
+					}
+				}
+				h.wantAll(test.cameras, seqs)
+			})
+		})
+	}
+}
+
+func TestAnUnwatchedCameraGivesWayFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(t, newBottleneck(0))
+		h.unwatched = "0"
+		h.squeeze(2*plan.SegmentTime, 15*plan.SegmentTime, 900, false, h.ways...)
+		h.film(4, 15, nil)
+		for camera := range 4 {
+			if tops := h.tops(camera, 7, 14); camera == 0 && slices.Max(tops) > 0 || camera > 0 && slices.Min(tops) < 1 {
+				t.Errorf("camera %d had the top rungs %v", camera, tops)
+			}
+		}
+	})
+}
+
+func TestNothingIsShedForAFarOriginATightUplinkOrAPause(t *testing.T) {
+	for name, arrange := range map[string]func(*hall){
+		"a round trip of 120 ms": func(h *hall) { h.roundTrip = 120 * time.Millisecond },
+		"an uplink with a quarter to spare": func(h *hall) {
+			h.ways[1] = h.ways[0]
+			h.ways[0].kbps.Store(2 * 2760 * 5 / 4)
+		},
+		"a pause of 0.7 s": func(h *hall) {
+			for _, way := range h.ways {
+				time.AfterFunc(5300*time.Millisecond, func() {
+					way.turn <- struct{}{}
+					time.Sleep(700 * time.Millisecond)
+					<-way.turn
+				})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHall(t, newBottleneck(0), newBottleneck(0))
+				arrange(h)
+				h.film(1, 10, nil)
+				if tops := h.tops(0, 0, 10); slices.Min(tops) < len(smallLadder)-1 {
+					t.Errorf("the top rungs were %v", tops)
+				}
+				h.wantAll(1, 10)
+			})
+		})
+	}
+}
+
+func TestARungThatDropsOutIsNotSentAndHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(t, newBottleneck(0))
+		h.film(1, 4, func(seq, index int, part Part) {
+			if seq == 1 && index >= 4 || seq == 2 {
+				part[2] = nil
+			}
+		})
+		for seq, want := range []int{10, 4, 0, 10} {
+			if got := len(h.came[stored{0, seq, "0", 2}]); got != want || h.lateness(0, seq, 3) > media.PartTime {
+				t.Errorf("seq %d has %d parts of rung 2, and rung 3 was %v late", seq, got, h.lateness(0, seq, 3))
+			}
+		}
+	})
+}
+
+func TestAReplayThatFansMayBeWatchingGoesToAShortOriginLowestRungsFirst(t *testing.T) {
+	for _, test := range []struct {
+		short, whenWhole bool
+		want             string
+	}{
+		{want: "0: 1:"},
+		{short: true, whenWhole: true, want: "0: 1:"},
+		{short: true, want: "0:0,1 1:0,1 0:2 1:2 0:3 1:3"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHall(t, newBottleneck(0))
+			h.tired.Store(test.short)
+			c, some := h.client(), []byte{1}
+			defer c.Close()
+			_, err := c.Upload(t.Context(), Upload{
+				Feed: Feed{Name: media.ID{Feed: "clip", Take: 1}.String(), Length: 2, WhenWhole: test.whenWhole},
+				Seq:  func(int) ([]Part, error) { return []Part{{some, some, some, some}}, nil }, Progress: func(int) {},
+			})
+			if got := strings.Join(h.calls, " "); err != nil || got != test.want {
+				t.Errorf("%+v: the calls were %q, and the error %v", test, got, err)
+			}
+		})
+	}
+}
