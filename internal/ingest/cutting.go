@@ -131,7 +131,7 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 // needsMoreThan tells whether one origin lacks footage that another may have. That one's answer is then worth a longer wait.
 func (c Cut) needsMoreThan(cameras []Camera) bool {
 	settled, err := c.Settle(cameras)
-	return err != nil || slices.ContainsFunc(settled.Lacks, func(l Lack) bool { return l.Why != cut.Late && !l.Why.OfDates() })
+	return err != nil && !errors.Is(err, errAhead) || slices.ContainsFunc(settled.Lacks, func(l Lack) bool { return l.Why != cut.Late && !l.Why.OfDates() })
 }
 
 // recall is how a request was settled before, or nil if no origin knows that answers within linger of the first.

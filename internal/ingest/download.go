@@ -15,7 +15,7 @@ import (
 const MP4 = "video/mp4"
 
 // Download writes a replay or one of its angles as an MP4, at its highest rung or at its lowest. If an origin fails midway, another that
-// has the same rung gives the rest. After an error, what has been written is not the whole.
+// has the same rungs gives the rest. After an error, what has been written is not the whole.
 func (c *Client) Download(ctx context.Context, w io.Writer, replay Listed, lowest bool) error {
 	path := "/v1/replays/" + url.PathEscape(replay.FullName) + "/mp4"
 	if lowest {
@@ -38,13 +38,10 @@ func (c *Client) Download(ctx context.Context, w io.Writer, replay Listed, lowes
 	return errors.Join(failures...)
 }
 
-// RungHeader comes with an MP4. Every origin gives the same bytes for the same rung.
-const RungHeader = "Kestrel-Rung"
-
 type download struct {
 	to      io.Writer
 	written int64
-	rung    string
+	tag     string // origins that give the same one give the same bytes
 }
 
 func (d *download) from(ctx context.Context, client *http.Client, address string) error {
@@ -61,10 +58,10 @@ func (d *download) from(ctx context.Context, client *http.Client, address string
 	if answer.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(io.LimitReader(answer.Body, 1<<10))
 		return Refuse(answer.StatusCode, "%s", strings.TrimSpace(string(reason)))
-	} else if d.written > 0 && d.rung != answer.Header.Get(RungHeader) {
+	} else if d.written > 0 && d.tag != answer.Header.Get("ETag") {
 		return errors.New("the other origin has it at another bitrate, so download it again")
 	}
-	d.rung = answer.Header.Get(RungHeader)
+	d.tag = answer.Header.Get("ETag")
 	body := watched{answer.Body, silence}
 	if _, err := io.CopyN(io.Discard, body, d.written); err != nil {
 		return err

@@ -179,7 +179,7 @@ func (o *Outbox) settle(p Parcel, err error) (kept bool) {
 	case err == nil:
 		return false
 	case Gone(err):
-		slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.Feed.Name)
+		slog.Info("the feed has been withdrawn, or a blackout has begun or ended, so it goes on as a new take", "feed", p.Feed.Name)
 		o.withdrawn = time.Now()
 		o.queue = slices.DeleteFunc(o.queue, func(p Parcel) bool { return p.Feed.Began.Before(o.withdrawn) })
 		return false

@@ -18,6 +18,8 @@ import (
 
 const lookEvery = 50 * time.Millisecond
 
+var errAhead = Refuse(http.StatusConflict, "the play has yet to end")
+
 // LongestDelay is how long the pictures of a venue's slowest camera take to reach their encoder.
 func LongestDelay(v *venue.Venue) (longest time.Duration) {
 	for _, f := range v.Feeds {
@@ -94,6 +96,8 @@ func (c Cut) settledBy(d cut.Decision) (Cut, error) {
 		return Cut{}, Refuse(http.StatusNotFound, "%v", d.Err)
 	case d.Err != nil:
 		return Cut{}, Refuse(http.StatusConflict, "%v", d.Err)
+	case d.Ahead > 0:
+		return Cut{}, errAhead
 	}
 	var newest, earlier []Span
 	for _, spans := range d.Angles {

@@ -229,7 +229,7 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	defer func() { o.noteRefusal(ref, err) }()
 	query := r.URL.Query()
 	some, err := tracksIn(query, d.Tracks(o.ladder))
-	if err != nil {
+	if err = cmp.Or(err, o.accepts(d.ID(), some)); err != nil {
 		return 0, nil, err
 	}
 	if d.Kind == media.Replay && some&^ingest.FirstTracks != 0 {

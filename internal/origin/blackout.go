@@ -78,3 +78,11 @@ func (o *origin) passMarks(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set(ingest.MarksHeader, ingest.FormatMarks(camera, marks))
 	}
 }
+
+// accepts refuses more of a take that a mark has ended. The higher rungs of what it has may still come, for cuts.
+func (o *origin) accepts(id media.ID, some media.Tracks) (err error) {
+	if some.Has(0) {
+		o.look(func(time.Time) { err = o.catalog.Accepts(id) })
+	}
+	return err
+}

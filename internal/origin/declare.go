@@ -130,8 +130,6 @@ func (o *origin) describeFitting(name media.ID) (media.Description, error) {
 	d, err := o.describe(name)
 	if err == nil && !o.limits().Fits(d) {
 		err = ingest.Refuse(http.StatusConflict, "%v was declared with another ladder", name)
-	} else if err == nil {
-		o.look(func(time.Time) { err = o.catalog.Accepts(name) })
 	}
 	return d, err
 }

@@ -2,6 +2,8 @@ package origin
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -11,14 +13,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
-// serveMP4 gives a replay as one fragmented MP4: the highest rung that all of it has, or with ?lowest the lowest, and its first sound.
+// serveMP4 gives a replay as one fragmented MP4: its highest rung, or with ?lowest its lowest, and its first sound.
 // Nothing is encoded again, and only one segment is in memory at a time.
 func (o *origin) serveMP4(w http.ResponseWriter, r *http.Request) {
 	var d media.Description
-	var rungs media.Tracks
+	var held []media.Tracks
 	err := o.await(r.Context(), func(time.Time) (informed bool, err error) {
 		if informed = o.catalog.Informed(); informed {
-			d, rungs, err = o.catalog.WholeRungs(media.ParseID(r.PathValue("feed")))
+			d, held, err = o.catalog.WholeRungs(media.ParseID(r.PathValue("feed")))
 		}
 		return informed, err
 	})
@@ -26,19 +28,22 @@ func (o *origin) serveMP4(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), httpStatus(err))
 		return
 	}
-	rung := slices.Max(slices.Collect(rungs.All()))
-	if r.URL.Query().Has("lowest") {
-		rung = 0
+	rungs := make([]media.Track, len(held))
+	if !r.URL.Query().Has("lowest") {
+		rungs = highestRungs(d, held)
 	}
-	header, err := cmaf.ForPlayers(d, rung)
+	header, err := cmaf.ForPlayers(d, slices.Max(rungs))
 	if err != nil || len(header.Init) == 0 {
 		http.Error(w, d.ID().String()+" is of opaque bytes, and not of video", http.StatusConflict)
 		return
 	}
+	if slices.Min(rungs) != slices.Max(rungs) {
+		header.Init = cmaf.ForAnyRung(header.Init)
+	}
 	w.Header().Set("Content-Type", ingest.MP4)
-	w.Header().Set(ingest.RungHeader, rung.String())
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(fmt.Append(nil, d.ID(), rungs))))
 	_, _ = w.Write(header.Init) // a failure ends the request's context
-	for seq := range d.Length {
+	for seq, rung := range rungs {
 		runs, err := o.played(r.Context(), d.ID().TrackRef(seq, rung))
 		if err != nil || r.Context().Err() != nil {
 			panic(http.ErrAbortHandler) // so that a part of the replay cannot pass for all of it
@@ -47,6 +52,24 @@ func (o *origin) serveMP4(w http.ResponseWriter, r *http.Request) {
 			_, _ = w.Write(run)
 		}
 	}
+}
+
+// highestRungs picks each seq's. Some may lack the top one, and only a switchable take can then change for those alone.
+func highestRungs(d media.Description, held []media.Tracks) (rungs []media.Track) {
+	common, switchable := media.AllRungs, true
+	for _, some := range held {
+		common &= some
+	}
+	for rung := range (d.Tracks(nil) & media.AllRungs).All() {
+		switchable = switchable && cmaf.Switchable(d.Renditions[rung].Init)
+	}
+	for _, some := range held {
+		if !switchable {
+			some = common
+		}
+		rungs = append(rungs, slices.Max(slices.Collect((some | 1).All())))
+	}
+	return rungs
 }
 
 // played is a whole segment of a rung as players get it.

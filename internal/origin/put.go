@@ -43,7 +43,7 @@ func oversized(ref media.Ref, most int) error {
 // Sending the same bytes again is harmless.
 func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status int, err error) {
 	d, err := o.describeFitting(ref.ID())
-	if err != nil {
+	if err = cmp.Or(err, o.accepts(ref.ID(), media.TracksOf(0))); err != nil {
 		return 0, err
 	}
 	if d.Sides() != 0 {

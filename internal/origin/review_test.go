@@ -1,11 +1,14 @@
 package origin_test
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
@@ -71,5 +74,42 @@ func TestTheLogOfActionsIsWhatEitherOriginHas(t *testing.T) {
 	all, err := r.Client(node.OperatorFolder).Actions(t.Context())
 	if err != nil || len(all) != 3 || all[0].At != 20_000 || all[2].Detail != `title="1-0" [2J` {
 		t.Errorf("the log is %+v: %v", all, err)
+	}
+}
+
+func TestACutWaitsForItsEndThoughAnOriginStops(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.StartOrigins()
+	originsKeepFilming(t, r, "main", 0)
+	now := media.InstantOf(time.Now())
+	stopped := make(chan struct{})
+	time.AfterFunc(time.Second, func() { r.Stop("o0"); close(stopped) })
+	replay, err := r.ClientOf(r.Venue, node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", From: now - 4000, To: now + 7000})
+	if <-stopped; err != nil || replay.To < now+7000 || len(replay.Lacks) > 0 {
+		t.Errorf("at %v it is cut as %+v: %v", now, replay, err)
+	}
+}
+
+func TestADownloadOfATakeThatCannotSwitchHasTheHighestRungThatAllOfItHas(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.StartOrigins()
+	operator, clip := r.Client(node.OperatorFolder), withSound
+	clip.Name, clip.Length = "clip~000000000001", 2
+	rig.Must(t, putTracks(t, operator, clip, 0, base|media.TracksOf(1, 2)))
+	rig.Must(t, putTracks(t, operator, clip, 1, base|media.TracksOf(1)))
+	waitForSaved(t, r, "o1", "clip")
+	listed, err := operator.Find(t.Context(), "clip")
+	rig.Must(t, err)
+	r.Stop("o0")
+	var file bytes.Buffer
+	rig.Must(t, operator.Download(t.Context(), &file, listed, false))
+	for seq := range clip.Length {
+		for _, part := range slices.Concat(trackOf(t, seq, 1), trackOf(t, seq, media.FirstSound)) {
+			if !bytes.Contains(file.Bytes(), part) {
+				t.Fatalf("its %d bytes lack some of seq %d", file.Len(), seq)
+			}
+		}
 	}
 }

@@ -60,6 +60,8 @@ let awaited: { camera: Feed; since?: number } | undefined;
 let nextChangeAt = 0;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
+/** The page has stopped for a blackout, so that it plays nothing under the slate, and is not counted as stalled. */
+let slated = false;
 /** How to go on, while the page rests. */
 let wake: (() => void) | undefined;
 
@@ -143,7 +145,7 @@ function windowOf(playback: Playback | undefined): Span | undefined {
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
   informed = feed.name !== watched?.name ? undefined : playback?.window() ? playback : informed;
-  [watched, angle] = [feed, from];
+  [watched, angle, slated] = [feed, from, false];
   playback = screen.play(from.name, cue);
   if (!playback) video.play().catch(() => {}); // the element then shows that it is paused
   if (!awaited) setText("now", feed.title);
@@ -176,6 +178,7 @@ function pick(feed: Feed): void {
   awaited = undefined;
   if (feed.length > 0) return tap(feed);
   forThisTab?.setItem("camera", feed.name);
+  if (slated) return (choice.keep(feed), tap(feed));
   if (watched?.length === 0 && feed.name !== watched.name) return changeCamera(feed);
   choice.keep(feed);
   if (watched?.length !== 0) return tap(feed);
@@ -278,10 +281,17 @@ function remarkOnSkips(): void {
   remark(`Skipped ${much}: that part is ${watched?.length ? "missing" : "no longer available"}.`);
 }
 
+function stopForSlate(): void {
+  slated = true;
+  if (!viewing.paused()) pause();
+}
+
 function refresh(): void {
   const still = viewing.paused() && video.readyState >= video.HAVE_CURRENT_DATA;
   if (still || video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
-  showNotice(watched?.blackout ? SLATE : screen.explain(stillMs(), ranOut()));
+  if (watched?.blackout) stopForSlate();
+  else if (slated) tap(watched!);
+  showNotice(slated ? SLATE : screen.explain(stillMs(), ranOut()));
   remarkOnSkips();
   settleTicket();
   refreshControls(viewing);

@@ -18,7 +18,7 @@ import (
 func (c *Catalog) BlackOut(now time.Time, number media.Take, cameras ...string) ([]media.ID, error) {
 	known := c.cameraNames()
 	for _, camera := range cameras {
-		if !slices.Contains(known, camera) {
+		if !slices.Contains(known, camera) && (camera == media.AllCameras || !c.withMarks[camera]) {
 			return nil, refuse(ErrUnknown, "nothing was blacked out: there is no camera %q", camera)
 		}
 	}
@@ -33,11 +33,12 @@ func (c *Catalog) BlackOut(now time.Time, number media.Take, cameras ...string) 
 	return marks, nil
 }
 
-// cameraNames lists those of the venue file, and all others that film or have been blacked out.
+// cameraNames lists those of the venue file, and all others that film or are blacked out.
 func (c *Catalog) cameraNames() []string {
 	names := slices.Clone(c.config.Limits.Cameras)
 	for feed, takes := range c.feeds {
-		if feed != media.AllCameras && slices.ContainsFunc(takes, func(t *take) bool { return isLive(t) && isKept(t) || t.IsMark() }) {
+		films := slices.ContainsFunc(takes, func(t *take) bool { return isLive(t) && isKept(t) })
+		if films || feed != media.AllCameras && len(c.standing(feed)) > 0 {
 			names = append(names, feed)
 		}
 	}

@@ -29,20 +29,19 @@ func (c *Catalog) Approve(name media.ID) ([]media.ID, error) {
 	return []media.ID{t.ID()}, nil
 }
 
-// WholeRungs describes a replay for an operator to look at, and gives the rungs of which all is here. It has at least the lowest.
-func (c *Catalog) WholeRungs(name media.ID) (media.Description, media.Tracks, error) {
+// WholeRungs describes a replay for an operator to look at, and gives the rungs that are here of each of its seqs. Each has the lowest.
+func (c *Catalog) WholeRungs(name media.ID) (_ media.Description, bySeq []media.Tracks, _ error) {
 	t, err := c.lookUpSaved(name)
 	if err != nil {
-		return media.Description{}, 0, err
+		return media.Description{}, nil, err
 	} else if isLive(t) {
-		return t.Description, 0, refuse(ErrConflict, "%v is a camera: cut a replay of it first", name)
+		return t.Description, nil, refuse(ErrConflict, "%v is a camera: cut a replay of it first", t.Feed)
 	}
-	rungs := media.AllRungs
 	for seq := range t.Length {
 		if !t.sets[seq].held() {
-			return t.Description, 0, refuse(ErrConflict, "this origin does not have all of %v", name)
+			return t.Description, nil, refuse(ErrConflict, "this origin does not have all of %v", name)
 		}
-		rungs &= t.sets[seq].Whole()
+		bySeq = append(bySeq, t.sets[seq].Whole()&media.AllRungs)
 	}
-	return t.Description, rungs, nil
+	return t.Description, bySeq, nil
 }

@@ -32,7 +32,11 @@ func (c *Cutter) LookPastBlackouts(origins []Origin, waited time.Duration) Decis
 	}
 	d.Lacks = slices.Clone(d.Lacks)
 	for i, lack := range d.Lacks {
-		if cameras[lack.Camera] && (lack.Why.OfFootage() || lack.Why == Unknown) {
+		filming := slices.ContainsFunc(slices.Concat(shown...), func(t Take) bool {
+			_, limited := limits[t.FullName]
+			return t.Camera == lack.Camera && t.onAir() && !limited
+		})
+		if cameras[lack.Camera] && !(filming && lack.Why == Late) && (lack.Why.OfFootage() || lack.Why == Unknown) {
 			d.Lacks[i].Why = BlackedOut
 		}
 	}

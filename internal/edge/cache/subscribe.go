@@ -101,6 +101,12 @@ func (c *Cache) Withdrawals() []media.Description {
 	return c.core.Withdrawals()
 }
 
+// BlackedOut tells whether a camera is.
+func (c *Cache) BlackedOut(camera string) bool {
+	defer c.lock()()
+	return c.core.BlackedOut(camera)
+}
+
 // reviewWithdrawals hides the replays for as long as the disk is unread and some origin has yet to tell what it holds. Those two
 // may be all that know of a withdrawal.
 func (c *Cache) reviewWithdrawals() {

@@ -129,6 +129,7 @@ type Catalogue interface {
 	Listing(feed string) media.Listing
 	Describe(feed string) (media.Description, bool)
 	Withdrawals() []media.Description
+	BlackedOut(camera string) bool
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
 	// Deaf tells whether it hears no origin, so that all it knows may be out of date.
@@ -238,6 +239,10 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			return
 		}
 		if feed.Renditions == nil && strings.HasSuffix(r.Pattern, ".m3u8") {
+			if s.catalogue.BlackedOut(r.PathValue("feed")) {
+				tryLater(w, "the camera is blacked out")
+				return
+			}
 			feed = s.awaitReturn(r.Context(), r.PathValue("feed"))
 		}
 		variant = strings.TrimSuffix(variant, silent)

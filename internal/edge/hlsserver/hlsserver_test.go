@@ -43,6 +43,7 @@ type model struct {
 	dates              media.Dates
 	gone, unsure, deaf bool
 	withdrawals        []media.Description
+	blackedOut         bool
 	tracks             map[media.Track]media.Rendition // besides the rungs
 	sides              map[media.Ref][]*media.Part
 	sideBytes          int // that have been paid for
@@ -118,6 +119,8 @@ func (m *model) Listing(string) media.Listing { return m.listing }
 func (m *model) Unsure(string) bool { return m.unsure }
 
 func (m *model) Deaf() bool { return m.deaf }
+
+func (m *model) BlackedOut(string) bool { return m.blackedOut }
 
 func (m *model) Withdrawals() []media.Description { return m.withdrawals }
 

@@ -89,10 +89,14 @@ func (s *Server) follow(name string) media.Listing {
 	return l
 }
 
-// standIn describes a camera that the link has ceased to know, for as long as its last playlist stands.
+// standIn describes a camera that the link has ceased to know, for as long as its last playlist stands. That is all through a blackout.
 func (s *Server) standIn(name string) media.Description {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if t, followed := s.timelines[name]; followed && t.shownTake != 0 && s.catalogue.BlackedOut(name) {
+		t.shownAt, t.followedAt = time.Now(), time.Now()
+		s.timelines[name] = t
+	}
 	if t := s.timelines[name]; t.stands() {
 		return t.described
 	}

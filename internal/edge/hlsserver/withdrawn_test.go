@@ -80,3 +80,18 @@ func TestAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
 		player.Wait()
 	})
 }
+
+// ffmpeg takes one failed reload for the end of the stream.
+func TestAPlayersPlaylistStandsAllThroughABlackout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(1, 100)
+		before := get("good/camera/0/index.m3u8").Body.String()
+		m.gone, m.blackedOut, m.listing = true, true, media.Listing{}
+		time.Sleep(time.Hour)
+		if during, fresh := get("good/camera/0/index.m3u8").Body.String(), get("good/camera/index.m3u8").Code; during != before || fresh != http.StatusServiceUnavailable {
+			t.Errorf("a new player gets %d, and one that was watching:\n%s\nwant:\n%s", fresh, during, before)
+		}
+	})
+}

@@ -18,6 +18,9 @@ func (d *Directory) noteMark(withdrawn *Take) {
 	}
 }
 
+// BlackedOut tells whether a camera is.
+func (d *Directory) BlackedOut(camera string) bool { return d.blackouts[camera] != nil }
+
 // WithBlackouts is Shown, with a blackout's mark in the place of each camera that has one.
 func (d *Directory) WithBlackouts() []*Take {
 	shown := d.Shown()
