@@ -121,7 +121,7 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 				continue
 			}
 			due := max(sub.plays(r, index), p.Viewer.account.earliest(now)) + s.yield(now, p, r.Rung)
-			p.next = owed{request: r, part: parts[index], before: parts[:index], sides: sides, slices: r.Slices[index], due: due, lead: s.lead(p, r.Rung)}
+			p.next = owed{request: r, part: parts[index], before: parts[:index], sides: sides, slices: r.Slices[index], due: due, lead: s.lead(now, p, r.Rung)}
 			p.next.inherit(before)
 			s.queue.add(p)
 		case awaits == media.Ref{}:

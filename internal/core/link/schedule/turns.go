@@ -19,9 +19,9 @@ import (
 
 const (
 	// The radio's queue grows once fans lack borrowLack of the live delay, and is mostWidened longer when they have nothing in hand.
-	borrowLack, mostWidened = 0.65, 3
+	borrowLack, mostWidened = 0.65, 2.5
 	// It grows crowdLack sooner while roamers take over crowdAir, since each that has yet to be located has a turn of every round.
-	crowdLack, crowdAir = 0.2, plan.AllAir / 10
+	crowdLack, crowdAir = 0.15, plan.AllAir / 10
 	// It is shorter by mostNarrowed once a path is narrowedBehind the others, or behind GatheredLack if they have more in hand.
 	mostNarrowed, narrowedBehind = 0.5, 800 * time.Millisecond
 	// Each hundredth of the radio's time that a path needs puts it leadPerPercent early, up to mostLead.
@@ -65,9 +65,9 @@ func (s *Scheduler) needs(p *Path, rung plan.Rung) float64 {
 	return 100 * float64(min(s.Ladder[rung], p.Viewer.Seat.Rate.Kbps)) / float64(p.Rate.SoloKbps())
 }
 
-// lead is how early a path's pieces of some rung are served.
-func (s *Scheduler) lead(p *Path, rung plan.Rung) time.Duration {
-	if s.Estimator.Radio == nil {
+// lead is how early a path's pieces of some rung are served. That comes out of the others' buffers, so an unsettled viewer gets none on a quiet radio.
+func (s *Scheduler) lead(now time.Duration, p *Path, rung plan.Rung) time.Duration {
+	if r := s.Estimator.Radio; r == nil || !p.Viewer.Settled(now) && r.Free() > s.Estimator.Air*19/20 {
 		return 0
 	}
 	return min(mostLead, time.Duration(s.needs(p, rung)*float64(leadPerPercent)))
