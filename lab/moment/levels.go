@@ -2,6 +2,7 @@ package moment
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type radio struct {
 // of each of their steps is that of the slowest, on one core.
 func (m *Moment) solve() {
 	edges, rest := m.onEdges()
+	runtime.GC() // of the scenario's garbage, which no node has
 	bySlowest := func(step func(*radio)) (slowest time.Duration) {
 		for _, radios := range edges {
 			began := time.Now()

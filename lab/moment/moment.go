@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"time"
 
@@ -42,7 +41,6 @@ func Solve(s *scenario.Scenario, atS float64) (*Moment, error) {
 	for _, viewer := range watching(s, atS) {
 		m.reports = append(m.reports, report(s, viewer, atS))
 	}
-	runtime.GC() // of the scenario's garbage, which no node has
 	m.solve()
 	return m, nil
 }
