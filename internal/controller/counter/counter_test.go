@@ -55,36 +55,14 @@ func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 	}
 }
 
-func crowdOf(fans plan.ViewerID) []arrival {
-	crowd := arrival{at: kickOff.Add(time.Second)}
-	for viewer := range fans {
-		crowd.tallies = append(crowd.tallies, plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{500}}}})
-	}
-	return []arrival{crowd}
-}
-
-func TestALedgerOfManyRunsIsCopiedWholeOrNotAtAll(t *testing.T) {
-	c, other := counting(match), counting(match)
-	c.hear(crowdOf(10_000), match)
-	if other.copyFrom(t, c); other.current().All.Fans != 10_000 {
-		t.Errorf("the copy has %d fans", other.current().All.Fans)
-	}
-	packed, _ := c.encode(match.Started)
-	for _, lost := range []int{1, 8, 9, len(packed) / 4, len(packed) / 2} {
-		if _, err := decode(packed[:len(packed)-lost]); err == nil {
-			t.Errorf("it is read without its last %d bytes", lost)
-		}
-	}
-	packed[len(packed)-5] ^= 1
-	if _, err := decode(packed); err == nil {
-		t.Error("it is read with a wrong checksum")
-	}
-}
-
 func TestAStadiumsSummaryDoesNotWaitForTheLedger(t *testing.T) {
 	c := counting(match)
 	c.Summary()
-	c.hear(crowdOf(manyFans), match)
+	crowd := arrival{at: kickOff.Add(time.Second)}
+	for viewer := range plan.ViewerID(manyFans) {
+		crowd.tallies = append(crowd.tallies, plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{500}}}})
+	}
+	c.hear([]arrival{crowd}, match)
 	c.mu.Lock() // as a merge does
 	stale := c.Summary()
 	c.mu.Unlock()

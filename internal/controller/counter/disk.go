@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -21,7 +22,7 @@ import (
 )
 
 // folder, in the data folder, has a file for each event that is over, and the ledger under the newest event's name.
-// Each is an audience.Count as gobs, in gzip, whose checksum finds damage.
+// Each is an audience.Count as a gob, in gzip, whose checksum finds damage.
 const folder = "reports"
 
 const (
@@ -31,39 +32,32 @@ const (
 )
 
 func (c *Counter) encode(started time.Time) ([]byte, error) {
-	var plain runs
-	var packed bytes.Buffer
+	var plain, packed bytes.Buffer
 	c.mu.Lock()
 	err := ErrNoEvent
 	if started.Equal(c.ledger.Event().Started) {
-		err = c.ledger.Stored().Encode(gob.NewEncoder(&plain).Encode)
+		err = gob.NewEncoder(&plain).Encode(c.ledger.Stored())
 	} else if count := c.over[media.Event{Started: started}.Start()]; count != nil {
-		err = count.Encode(gob.NewEncoder(&plain).Encode)
+		err = gob.NewEncoder(&plain).Encode(count)
 	}
 	c.mu.Unlock()
 	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
-	for _, run := range plain {
-		_, _ = packer.Write(run) // Close reports any failure
-	}
+	_, _ = packer.Write(plain.Bytes())                        // Close reports any failure
 	err = errors.Join(err, packer.Close())
 	return packed.Bytes(), err
 }
 
-// runs keeps each write apart, so that none is copied again.
-type runs [][]byte
-
-func (r *runs) Write(p []byte) (int, error) {
-	*r = append(*r, slices.Clone(p))
-	return len(p), nil
-}
-
-// decode reads to the end, where gzip checks its sum.
-func decode(packed []byte) (*audience.Count, error) {
+func decode(packed []byte) (count *audience.Count, err error) {
 	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
 	}
-	return audience.Decode(gob.NewDecoder(unpacker).Decode)
+	plain, err := io.ReadAll(unpacker)
+	if err != nil {
+		return nil, err
+	}
+	err = gob.NewDecoder(bytes.NewReader(plain)).Decode(&count)
+	return count, err
 }
 
 // keepOnDisk reads the saved counts, and then saves those that change, for the last time when ctx ends. A round is a change, since rounds rank the counts.
