@@ -86,7 +86,9 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Witnesses](witnesses.md): quorums share two machines, so one restored snapshot loses no drain. Its Paxos is replaced by the next.
 - [Marks and confirmation](marks-and-confirmation.md): an undo names what it undoes, copies join by union, and a change acts before the witnesses confirm it.
 - [A power cut needs nobody](power-cut.md): witnesses vouched for two disks of three. Replaced: that lost plans, so [controllers wait](power-cut.md#the-return-is-withdrawn).
-- [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes.
+- [Levels](levels.md): edges sum up each radio and deal its grants, so a slot's cost goes by the links.
+- [One slow edge at a time](one-slow-edge-at-a-time.md): short origins made the leader put all links on one edge.
+- [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes. On radios it is replaced by the entry above.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
