@@ -17,6 +17,8 @@ type nodeFlags struct {
 	// Records lets the lab judge a run by the promises; its cost was not measured by itself. It is off because the files grow for as
 	// long as the node runs. Turn it on for a drill or a rehearsal (journal/drill-judge.md).
 	Records string `placeholder:"DIR" help:"Write records there for kestrel-lab check."`
+
+	ops string // see node.Node.Ops
 }
 
 func (f *nodeFlags) run(ctx context.Context, want trust.Role, role func(context.Context, *node.Node) error) error {
@@ -28,5 +30,6 @@ func (f *nodeFlags) run(ctx context.Context, want trust.Role, role func(context.
 	if got := n.Keys.Identity().Role; got != want {
 		return fmt.Errorf("%s is the folder of a %s, not of a %s", f.Dir, got, want)
 	}
+	n.Ops = f.ops
 	return n.Run(ctx, witness.Beside(role))
 }

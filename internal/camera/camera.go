@@ -38,7 +38,7 @@ const restartPause = 250 * time.Millisecond
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. A source that is venue.Keyed waits for the
 // camera to push, and to show the master key that key gives, or its own.
 func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop) error {
-	return run(ctx, client, v, feed, key, loop, "")
+	return run(ctx, client, v, feed, key, loop, "", nil)
 }
 
 // station is one feed that runs.
@@ -50,17 +50,18 @@ type station struct {
 	sender *sender
 	keys   push.Keys
 	loop   *node.Loop
+	meter  *meter
 	log    *slog.Logger
 	// grew is what the liveMark said at the start.
 	grew    bool
 	setMark func()
 }
 
-func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark) error {
+func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark, meter *meter) error {
 	loop.Rest()
 	ctx, stop := context.WithCancel(ctx) // which frees the ports that have been opened, if another cannot be
 	defer stop()
-	st := &station{feed: feed, ladder: v.Ladder, rate: fps(v.FrameRate), client: client, loop: loop, log: slog.With("feed", feed.Name), grew: mark.exists()}
+	st := &station{feed: feed, ladder: v.Ladder, rate: fps(v.FrameRate), client: client, loop: loop, meter: meter, log: slog.With("feed", feed.Name), grew: mark.exists()}
 	st.keys = func() []string { return trust.CameraKeys(key(), feed.Name) }
 	st.setMark = sync.OnceFunc(func() { go mark.set(st.log) }) // no feed waits for a disk
 	return st.run(ctx, func() *sender { return startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title}) })
@@ -77,6 +78,7 @@ func (st *station) run(ctx context.Context, begin func() *sender) error {
 		takes = append(takes, take)
 	}
 	st.sender = begin()
+	st.sender.meter = st.meter
 	defer st.sender.stop()
 	if len(st.feed.PassthroughKbps) > 0 {
 		st.passThrough(ctx, takes)
@@ -125,7 +127,7 @@ func (st *station) transcode(ctx context.Context, take take) {
 	t := transcoder{
 		ladder: st.ladder, fps: st.rate, encoder: st.feed.Encoder, preset: cmp.Or(st.feed.Preset, presetFor(1, st.rate)), log: st.log,
 		sound: decode.Choice{Track: first.Track, Channels: first.Channels}, told: st.told(),
-		sides: startSides(ctx, &running, st.ladder, st.feed, 1, func() {}, st.log),
+		sides: st.startSides(ctx, &running, 1, func() {}), meter: st.meter,
 	}
 	send := func(f *footage) error {
 		st.noteLive(t.facts)

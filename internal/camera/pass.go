@@ -36,7 +36,7 @@ func (st *station) passThrough(ctx context.Context, takes []take) {
 	defer running.Wait()
 	const queuedEvents = 1024
 	p := &passer{station: st, events: make(chan func(*passthrough.Cutter), queuedEvents), warned: map[string]*rate.Sometimes{}}
-	p.sides = startSides(ctx, &running, st.ladder, st.feed, 0, func() { p.post(ctx, func(*passthrough.Cutter) {}) }, st.log)
+	p.sides = st.startSides(ctx, &running, 0, func() { p.post(ctx, func(*passthrough.Cutter) {}) })
 	p.deriver = deriver{ladder: st.ladder, frames: make(chan derived, queuedEvents), log: st.log, give: func(f passthrough.Frame) { p.post(ctx, func(c *passthrough.Cutter) { c.Add(f) }) }}
 	running.Go(func() { p.deriver.run(ctx) })
 	for stream, take := range takes {
@@ -157,7 +157,9 @@ func (s *passedStream) read(ctx context.Context, in input) (gave bool, err error
 		frame := clock.next(ctx, passthrough.Frame{Coded: f.Coded, Stream: s.number})
 		watchdog.Reset(pictureTime)
 		s.post(ctx, func(c *passthrough.Cutter) { c.Add(frame) })
-		s.noteLive(d.Facts)
+		if s.noteLive(d.Facts); s.number == 0 && frame.Track == clock.track {
+			s.meter.picture()
+		}
 		gave = true
 	}
 	if gave && in.stalls != nil {

@@ -28,13 +28,18 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 		client.Follow(n.Venue)
 		defer client.Close()
 		n.ReadyWhen(func() error { return nil }) // a camera may arrive at any time
+		all := new(meters)
+		n.Metrics.MustRegister(all)
 		wanted := func() []venue.Feed {
 			feeds, _ := choose(n.Venue(), name, source) // a reload may leave none
 			return feeds
 		}
 		return runFeeds(ctx, wanted, func(ctx context.Context, f venue.Feed) error {
 			f.Preset = cmp.Or(f.Preset, presetFor(len(wanted()), fps(v.FrameRate)))
-			return run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name), liveMarkOf(n.DataDir, f.Source))
+			meter := newMeter(f.Name, len(f.AllSounds()))
+			all.Store(f.Name, meter)
+			defer all.Delete(f.Name)
+			return run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name), liveMarkOf(n.DataDir, f.Source), meter)
 		})
 	}
 }

@@ -26,6 +26,7 @@ type sender struct {
 	dater dater
 	audit audit
 	out   outbox
+	meter *meter
 	began time.Time     // the earliest at which the first picture of those parts can have been filmed
 	last  ingest.Parcel // the newest that was posted
 	ahead time.Duration // see outages.later
@@ -97,6 +98,7 @@ func (s *sender) send(f parter, filmed time.Time) error {
 			}
 		}
 		f.declare(&s.feed)
+		s.meter.part(s.feed, part)
 		s.feed.Revised = false
 		s.audit.baseline.followClock(filmed, s.skew)
 		wasBehind := s.audit.behind()

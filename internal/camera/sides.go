@@ -22,6 +22,7 @@ import (
 type sides struct {
 	listed []venue.Sound
 	kbps   plan.Kbps
+	meter  *meter
 	// sounds has the last of those that are listed. A transcoder makes the first itself, beside its pictures.
 	sounds   []*sound
 	captions side.Captions
@@ -36,21 +37,22 @@ type sides struct {
 
 type sound struct {
 	side.Sound
+	number  int // from 0
 	choice  decode.Choice
 	decoded chan decode.Frame
 }
 
 // startSides encodes a feed's sounds, but for so many, until ctx ends. It calls encoded after each frame of any.
-func startSides(ctx context.Context, running *sync.WaitGroup, ladder plan.Ladder, feed venue.Feed, skipped int, encoded func(), log *slog.Logger) *sides {
-	s := &sides{listed: feed.AllSounds(), kbps: side.SoundKbps(ladder), language: feed.Captions, captioned: feed.Captions != ""}
+func (st *station) startSides(ctx context.Context, running *sync.WaitGroup, skipped int, encoded func()) *sides {
+	s := &sides{listed: st.feed.AllSounds(), kbps: side.SoundKbps(st.ladder), language: st.feed.Captions, captioned: st.feed.Captions != "", meter: st.meter}
 	s.period.Store(int64(plan.SegmentTime))
-	for _, listed := range s.listed[skipped:] {
-		one := &sound{choice: decode.Choice{Track: listed.Track, Channels: listed.Channels}, decoded: make(chan decode.Frame, decode.QueuedFrames)}
+	for i, listed := range s.listed[skipped:] {
+		one := &sound{number: skipped + i, choice: decode.Choice{Track: listed.Track, Channels: listed.Channels}, decoded: make(chan decode.Frame, decode.QueuedFrames)}
 		s.sounds = append(s.sounds, one)
 		running.Go(func() {
 			for ctx.Err() == nil {
 				if err := s.encode(ctx, one, encoded); err != nil && ctx.Err() == nil {
-					log.Warn("cannot encode the camera's sound, so silence stands in", "why", err)
+					st.log.Warn("cannot encode the camera's sound, so silence stands in", "why", err)
 					sleep.For(ctx, time.Second)
 				}
 			}
@@ -65,6 +67,7 @@ func (s *sides) encode(ctx context.Context, one *sound, encoded func()) error {
 	return one.Encode(ctx, s.kbps, float64(period)/float64(plan.SegmentTime), func(ctx context.Context) (side.Samples, bool) {
 		select {
 		case f := <-one.decoded:
+			s.meter.hear(one.number, f.Bytes)
 			return side.Samples{Stamp: f.Stamp, Bytes: f.Bytes}, s.period.Load() == period
 		case <-ctx.Done():
 			return side.Samples{}, false

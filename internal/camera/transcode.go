@@ -55,6 +55,7 @@ type transcoder struct {
 	sides *sides
 	// encoder is one of venue.Encoders, or empty for the first.
 	encoder string
+	meter   *meter
 }
 
 // stallLimit is longer for a clip, for which no fan waits. A busy machine takes seconds to open the next of files that were joined.
@@ -216,6 +217,7 @@ func (f *feeder) takeSound(sound decode.Frame) {
 		f.log.Warn("the camera's sound lacks a channel of sound_channels, so silence stands in", "sound_channels", f.sound.Channels, "has", sound.Channels)
 	}
 	f.heard = true
+	f.meter.hear(0, sound.Bytes)
 	f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived)
 }
 
@@ -306,6 +308,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.decoder.Recycle(picture.Bytes)
 		return nil
 	}
+	f.meter.picture()
 	var placing timeline.Placing
 	first := f.out.frames == 0
 	if first {

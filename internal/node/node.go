@@ -45,6 +45,8 @@ type Node struct {
 	Keys    *trust.Keys
 	Records *record.Writer // nil outside drills
 	Metrics *prometheus.Registry
+	// Ops is the address of an encoder's ops port, which the venue file does not have, since all encoders share one folder. Set it before Run.
+	Ops string
 
 	dir         string
 	opened      *venue.Venue // as Open found it

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (n *Node) newRegistry() *prometheus.Registry {
 // It has no sign-in, so it listens only at its host, also if that is a name. The node does not wait for DNS or for an interface.
 func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	self, _ := n.entryIn(n.Venue())
-	if self.ops == "" {
+	if self.ops = cmp.Or(self.ops, n.Ops); self.ops == "" {
 		return func() {}, nil
 	}
 	port := inbound.Port{Strangers: maxOpsConnections}
