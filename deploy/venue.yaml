@@ -113,7 +113,8 @@ feeds:
     # The rungs of ladder_kbps that your own encoder sends, as H.264 with a key frame every 2 s. They go out with no transcoding.
     passthrough_kbps: []
     more_sources: [] # that encoder's further streams, if it does not send all its pictures in one MPEG-TS
-    encoder: libx264 # for transcoding: or h264_nvenc, h264_qsv or h264_vaapi on a GPU, or libopenh264
+    standby_sources: [] # the source, and any more, of a second encoder that takes over when this one fails: `kestrel camera --standby`
+    encoder: libx264 # for transcoding: or h264_nvenc, h264_qsv or h264_vaapi on a GPU
 
 # Of every camera and published clip: 25, 30, 50 or 60. Use the cameras' own rate, or half of it; 30 and 60 suit 29.97 and 59.94.
 # Any other source judders. 50 and 60 take twice the encoder's processor time.

@@ -108,7 +108,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Tracks](tracks.md): rungs, sound and captions apart, a take's own part length, and why sound rides in the picture's piece.
 - [The encoder's outbox](outbox.md): footage that slow origins have not taken is kept, and the hole is filled after the newest.
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
-- [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole.
+- [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole. Its RTSP is replaced by [RTP as packets](rtp-as-packets.md).
+- [Pass-through](pass-through.md): segments follow the encoder's key frames, and sound and captions follow the picture's stamps.
+- [RTP as packets](rtp-as-packets.md): RTSP and WHIP without ffmpeg, and why the camera did not get smaller.
+- [A standby encoder](standby-encoder.md): it keeps its last seconds, and begins a take with them.
 - [Cameras' keys and passwords](cameras-keys.md): each role gets only its secrets, each camera its own key, and why SRT moved to gosrt.
 - [Stated capture times](stated-capture-times.md): a source's own time of day where it is plausible, and else its arrival, labelled so.
 - [Capture times](capture-times.md): a date is right or in doubt, and the doubt goes before its part.

@@ -19,14 +19,15 @@ func init() {
 
 type cameraCmd struct {
 	nodeFlags
-	Feed   string `arg:"" optional:"" help:"The feed's name. Default: every feed that has a source in the venue file."`
-	Source string `help:"An srt, rtmp, rtsp or whip URL (host 0.0.0.0 waits for a push), a file, or 'pattern'. Default: the feed's source in the venue file."`
-	Ops    string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there."`
+	Feed    string `arg:"" optional:"" help:"The feed's name. Default: every feed that has a source in the venue file."`
+	Source  string `help:"An srt, rtmp, rtsp or whip URL (host 0.0.0.0 waits for a push), a file, or 'pattern'. Default: the feed's source in the venue file."`
+	Standby bool   `help:"Be the standby encoder, of the feeds that have standby_sources."`
+	Ops     string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there."`
 }
 
 func (c *cameraCmd) Run(ctx context.Context) error {
 	c.ops = c.Ops
-	return c.run(ctx, trust.Encoder, camera.Role(c.Feed, c.Source))
+	return c.run(ctx, trust.Encoder, camera.Role(c.Feed, c.Source, c.Standby))
 }
 
 type cameraKeyCmd struct {

@@ -1,8 +1,11 @@
 // Package camera turns a source of video into a live feed. It is encoded once into every rung, and the same bytes go to every origin.
 //
-//	source → tracks → decode → core/timeline → decode.Converter → encoder → cut → sender
+//	push, rtsp, whip → depacket → tracks → decode → core/timeline → decode.Converter → encoder → cut → sender
+//	                                     ↘ passthrough, which cuts an encoder's own pictures as they are ↗
 //
-// ffmpeg speaks the protocols, decodes, converts and encodes, in a process for each. Every decision lies between those: which
+// Sounds and captions go beside either, by package side. The rest of this is about transcoding.
+//
+// ffmpeg decodes, converts and encodes, in a process for each, and fetches what no library here does. Every decision lies between those: which
 // tracks to take, what a stamp means, and what a picture's shape and colours are. So the encoder gets one unbroken format
 // whatever the source does, and its stream is cut into parts by counting frames. The rungs are aligned, the headers stay
 // the same, and each seq has its own media time. A drop or an outage in the middle of a segment ends that one short.
@@ -38,7 +41,7 @@ const restartPause = 250 * time.Millisecond
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. A source that is venue.Keyed waits for the
 // camera to push, and to show the master key that key gives, or its own.
 func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop) error {
-	return run(ctx, client, v, feed, key, loop, "", nil)
+	return run(ctx, client, v, feed, key, loop, "", nil, false)
 }
 
 // station is one feed that runs.
@@ -57,14 +60,27 @@ type station struct {
 	setMark func()
 }
 
-func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark, meter *meter) error {
+func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark, meter *meter, standby bool) error {
 	loop.Rest()
 	ctx, stop := context.WithCancel(ctx) // which frees the ports that have been opened, if another cannot be
 	defer stop()
 	st := &station{feed: feed, ladder: v.Ladder, rate: fps(v.FrameRate), client: client, loop: loop, meter: meter, log: slog.With("feed", feed.Name), grew: mark.exists()}
 	st.keys = func() []string { return trust.CameraKeys(key(), feed.Name) }
 	st.setMark = sync.OnceFunc(func() { go mark.set(st.log) }) // no feed waits for a disk
-	return st.run(ctx, func() *sender { return startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title}) })
+	return st.run(ctx, func() *sender {
+		declared := ingest.Feed{Name: feed.Name, Title: feed.Title}
+		if len(feed.StandbySources) == 0 {
+			return startSender(ctx, client, declared)
+		}
+		t := &turns{
+			standby: standby, log: st.log,
+			ask: func(ctx context.Context, standsBy bool) (ingest.Air, error) {
+				return client.Air(ctx, feed.Name, standsBy)
+			},
+			begin: func(ctx context.Context) outbox { return newTake(ctx, client, feed.Name) },
+		}
+		return senderTo(ctx, client, declared, t.start(ctx))
+	})
 }
 
 // run begins a take only once all of the sources have been opened.

@@ -60,11 +60,10 @@ func pictureKbps(ladder plan.Ladder, rung int) plan.Kbps {
 // encoders has what each of venue.Encoders needs in order to hold back no picture, and to add no key frame of its own.
 var encoders = map[string]struct{ device, filter, options string }{
 	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
-	"libx264":     {options: "-preset PRESET -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -sc_threshold 0"},
-	"libopenh264": {options: "-rc_mode bitrate"},
-	"h264_nvenc":  {options: "-preset p4 -tune ll -rc cbr -zerolatency 1 -delay 0 -no-scenecut 1 -forced-idr 1"},
-	"h264_qsv":    {filter: ",format=nv12", options: "-async_depth 1 -look_ahead 0 -idr_interval 0 -forced_idr 1"},
-	"h264_vaapi":  {device: "-vaapi_device /dev/dri/renderD128", filter: ",format=nv12,hwupload", options: "-async_depth 1 -idr_interval 0"},
+	"libx264":    {options: "-preset PRESET -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -sc_threshold 0"},
+	"h264_nvenc": {options: "-preset p4 -tune ll -rc cbr -zerolatency 1 -delay 0 -no-scenecut 1 -forced-idr 1"},
+	"h264_qsv":   {filter: ",format=nv12", options: "-async_depth 1 -look_ahead 0 -idr_interval 0 -forced_idr 1"},
+	"h264_vaapi": {device: "-vaapi_device /dev/dri/renderD128", filter: ",format=nv12,hwupload", options: "-async_depth 1 -idr_interval 0"},
 }
 
 // encoderArgs has ffmpeg encode what a raw writes. They fix all that the headers depend on.

@@ -48,7 +48,7 @@ func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	encodeUntil := func(what string, done func() bool) {
 		client := r.Client(node.EncoderFolder)
 		defer startFeed(t.Context(), feed, func(ctx context.Context, f venue.Feed) error {
-			return run(ctx, client, r.Venue, f, func() string { return testKey }, new(node.Loop), mark, nil)
+			return run(ctx, client, r.Venue, f, func() string { return testKey }, new(node.Loop), mark, nil, false)
 		}, func(err error) { t.Error(err) }).stop()
 		rig.Eventually(t, func() error {
 			if !done() {

@@ -138,7 +138,7 @@ func (s *passedStream) read(ctx context.Context, in input) (gave bool, err error
 	defer watchdog.Stop()
 	d := decode.New(decode.Size{}, in.live, s.log)
 	if d.Passes, d.Told, d.Mute = true, s.told(), s.number > 0; !d.Mute {
-		s.sides.connect(d, in.live, s.log)
+		s.sides.connect(d, in.live)
 	}
 	if s.repeats.reconnected(); in.pushed {
 		s.repeats = repeats{}

@@ -17,11 +17,15 @@ import (
 )
 
 // Role runs feeds from the encoder's folder: the named one, or else all that have a source in the venue file. A
-// source, unless empty, stands in for the named feed's own. It follows the venue file as that is reloaded.
-func Role(name, source string) func(context.Context, *node.Node) error {
+// source, unless empty, stands in for the named feed's own. A standby runs them from their standby_sources.
+// It follows the venue file as that is reloaded.
+func Role(name, source string, standby bool) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error {
 		v := n.Venue()
-		if _, err := choose(v, name, source); err != nil {
+		if standby && !slices.ContainsFunc(asEncoder(v, true).Feeds, func(f venue.Feed) bool { return f.Source != "" && (name == "" || f.Name == name) }) {
+			return errors.New("--standby needs a feed with standby_sources in the venue file, so that its main encoder knows to take turns")
+		}
+		if _, err := choose(asEncoder(v, standby), name, source); err != nil {
 			return err
 		}
 		client := ingest.New(v, n.Keys.ClientTLS(trust.Origin))
@@ -31,7 +35,7 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 		all := new(meters)
 		n.Metrics.MustRegister(all)
 		wanted := func() []venue.Feed {
-			feeds, _ := choose(n.Venue(), name, source) // a reload may leave none
+			feeds, _ := choose(asEncoder(n.Venue(), standby), name, source) // a reload may leave none
 			return feeds
 		}
 		return runFeeds(ctx, wanted, func(ctx context.Context, f venue.Feed) error {
@@ -39,7 +43,7 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 			meter := newMeter(f.Name, len(f.AllSounds()))
 			all.Store(f.Name, meter)
 			defer all.Delete(f.Name)
-			return run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name), liveMarkOf(n.DataDir, f.Source), meter)
+			return run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name), liveMarkOf(n.DataDir, f.Source), meter, standby)
 		})
 	}
 }
@@ -101,6 +105,22 @@ func startFeed(ctx context.Context, f venue.Feed, run func(context.Context, venu
 		}
 	}()
 	return running{f, func() { cancel(); <-ended }}
+}
+
+// asEncoder is the venue with the sources of one of its feeds' two encoders.
+func asEncoder(v *venue.Venue, standby bool) *venue.Venue {
+	if !standby {
+		return v
+	}
+	own := *v
+	own.Feeds = nil
+	for _, f := range v.Feeds {
+		if len(f.StandbySources) > 0 {
+			f.Source, f.MoreSources = f.StandbySources[0], f.StandbySources[1:]
+			own.Feeds = append(own.Feeds, f)
+		}
+	}
+	return &own
 }
 
 func choose(v *venue.Venue, name, source string) ([]venue.Feed, error) {

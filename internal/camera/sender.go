@@ -53,9 +53,16 @@ type outbox interface {
 
 // startSender begins a new take. Only the sender that has numbered, dated and doubted a take's parts knows how to go on with it.
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
-	client.EndTake(feed.Name)
-	first := media.PositionOf(firstSeq(ctx, client, feed.Name), 0)
-	return &sender{next: first, feed: feed, out: client.NewLanes(ctx)}
+	return senderTo(ctx, client, feed, newTake(ctx, client, feed.Name))
+}
+
+func senderTo(ctx context.Context, client *ingest.Client, feed ingest.Feed, out outbox) *sender {
+	return &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, out: out}
+}
+
+func newTake(ctx context.Context, client *ingest.Client, feed string) outbox {
+	client.EndTake(feed)
+	return client.NewLanes(ctx)
 }
 
 // seqZero is the date from which cameras count. Seqs last for 68 years from it.

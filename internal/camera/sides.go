@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/side"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -23,6 +24,7 @@ type sides struct {
 	listed []venue.Sound
 	kbps   plan.Kbps
 	meter  *meter
+	log    *slog.Logger
 	// sounds has the last of those that are listed. A transcoder makes the first itself, beside its pictures.
 	sounds   []*sound
 	captions side.Captions
@@ -40,11 +42,12 @@ type sound struct {
 	number  int // from 0
 	choice  decode.Choice
 	decoded chan decode.Frame
+	missed  sync.Once
 }
 
 // startSides encodes a feed's sounds, but for so many, until ctx ends. It calls encoded after each frame of any.
 func (st *station) startSides(ctx context.Context, running *sync.WaitGroup, skipped int, encoded func()) *sides {
-	s := &sides{listed: st.feed.AllSounds(), kbps: side.SoundKbps(st.ladder), language: st.feed.Captions, captioned: st.feed.Captions != "", meter: st.meter}
+	s := &sides{listed: st.feed.AllSounds(), kbps: side.SoundKbps(st.ladder), language: st.feed.Captions, captioned: st.feed.Captions != "", meter: st.meter, log: st.log}
 	s.period.Store(int64(plan.SegmentTime))
 	for i, listed := range s.listed[skipped:] {
 		one := &sound{number: skipped + i, choice: decode.Choice{Track: listed.Track, Channels: listed.Channels}, decoded: make(chan decode.Frame, decode.QueuedFrames)}
@@ -76,13 +79,13 @@ func (s *sides) encode(ctx context.Context, one *sound, encoded func()) error {
 }
 
 // connect has a new connection's decoder give its sounds and captions here.
-func (s *sides) connect(d *decode.Decoder, live bool, log *slog.Logger) {
+func (s *sides) connect(d *decode.Decoder, live bool) {
 	s.captions.Clear()
 	s.stamps, d.Captions = nil, s.captions.Add
 	for i, one := range s.sounds {
 		decoder := d
 		if i > 0 || !d.Passes {
-			decoder = decode.New(decode.Size{}, live, log)
+			decoder = decode.New(decode.Size{}, live, s.log)
 			d.Others = append(d.Others, decoder)
 		}
 		decoder.Choice, decoder.Sound = one.choice, one.decoded
@@ -97,6 +100,11 @@ func (s *sides) awaits(stamp time.Duration) bool {
 // take adds to the part at a position, which begins at a stamp.
 func (s *sides) take(part ingest.Part, at media.Position, stamp time.Duration) (ingest.Part, error) {
 	for _, one := range s.sounds {
+		if one.choice.Track > 1 && one.Silence() > timeline.MaxSkew {
+			one.missed.Do(func() {
+				s.log.Warn("the camera sends no sound on a listed track, so silence stands in", "track", one.choice.Track)
+			})
+		}
 		chunk, err := one.Part(at, stamp)
 		if err != nil {
 			return nil, err

@@ -156,7 +156,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 	f.repeats = cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	if t.sides != nil {
-		t.sides.connect(f.decoder, in.live, t.log)
+		t.sides.connect(f.decoder, in.live)
 	}
 	return f
 }

@@ -125,6 +125,8 @@ type Status struct {
 	CaptureTimes string `json:"capture_times,omitempty"`
 	// BlackedOutFrom, unless nil, says that fans cannot get a live take. From that position on, only a cut that overrides blackouts can have it.
 	BlackedOutFrom *media.Position `json:"blacked_out_from,omitempty"`
+	// Standby says that a second encoder is ready to take the camera over. Only the list has it.
+	Standby bool `json:"standby,omitempty"`
 	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.
 	Created  media.Instant `json:"created,omitempty"`
 	LengthMs int64         `json:"length_ms,omitempty"`

@@ -140,6 +140,8 @@ type Camera struct {
 	LostLately bool  `json:"lost_lately,omitempty"`
 	// CaptureTimes is as in an ingest.Status.
 	CaptureTimes string `json:"capture_times,omitempty"`
+	// Standby is nil unless the venue file gives it a second encoder. It then says whether that is ready to take over.
+	Standby *bool `json:"standby,omitempty"`
 }
 
 // Feed is a camera or a replay.

@@ -340,6 +340,7 @@ func (o *origin) serveList(r *http.Request) (int, any, error) {
 		add := func(list []catalog.Status) {
 			for _, s := range list {
 				all = append(all, statusOf(now, s))
+				all[len(all)-1].Standby = s.Kind == media.Live && o.contacts.hasStandby(s.Feed)
 			}
 		}
 		if query.Has("removed") {
@@ -368,6 +369,9 @@ func (o *origin) serveRoom(*http.Request) (int, any, error) {
 func (o *origin) serveStatus(r *http.Request) (_ int, _ any, err error) {
 	var s catalog.Status
 	o.look(func(time.Time) { s, err = o.catalog.Status(media.ParseID(r.PathValue("feed"))) })
+	if err == nil && r.URL.Query().Has("standby") {
+		o.contacts.hear(standbyOf(s.Feed))
+	}
 	return http.StatusOK, statusOf(time.Now(), s), err
 }
 

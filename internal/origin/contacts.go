@@ -39,6 +39,13 @@ func (c *contacts) heardAfter(name string, at time.Time) bool {
 	return c.heardAt[name].After(at)
 }
 
+func standbyOf(feed string) string { return "standby@" + feed }
+
+// hasStandby tells whether an encoder has just said that it is ready to take a camera over.
+func (c *contacts) hasStandby(feed string) bool {
+	return c.heardAfter(standbyOf(feed), time.Now().Add(-catalog.OffAirAfter))
+}
+
 // fromEncoder notes the camera whose video a call has brought.
 func (o *origin) fromEncoder(put call) call {
 	return func(r *http.Request) (int, any, error) {

@@ -21,7 +21,7 @@ type Sound struct {
 }
 
 // Encoders are those of ffmpeg that a Feed may name.
-var Encoders = []string{"libx264", "libopenh264", "h264_nvenc", "h264_qsv", "h264_vaapi"}
+var Encoders = []string{"libx264", "h264_nvenc", "h264_qsv", "h264_vaapi"}
 
 // Sources is its Source, and then any more.
 func (f Feed) Sources() []string { return append([]string{f.Source}, f.MoreSources...) }
@@ -47,6 +47,9 @@ func (m *mistakes) checkTracks(key string, f Feed, ladder plan.Ladder) {
 	}
 	if len(f.MoreSources) >= max(1, len(f.PassthroughKbps)) {
 		m.add(key+"more_sources", "makes %d streams, and passthrough_kbps lists %d pictures: list the rung of each", len(f.Sources()), len(f.PassthroughKbps))
+	}
+	if len(f.StandbySources) > max(1, len(f.PassthroughKbps)) || slices.Contains(f.StandbySources, "") {
+		m.add(key+"standby_sources", "want one source, or one for each stream of a ladder that is passed through")
 	}
 	if f.Encoder != "" && !slices.Contains(Encoders, f.Encoder) {
 		m.add(key+"encoder", "is %q, want one of %v", f.Encoder, Encoders)

@@ -50,6 +50,9 @@ func (v *Venue) checkRuns() error {
 		for j, source := range f.MoreSources {
 			m.checkSource(fmt.Sprintf("%smore_sources[%d]", key, j), Feed{Host: f.Host, Source: source}, waiting)
 		}
+		for j, source := range f.StandbySources { // which are on another machine
+			m.checkSource(fmt.Sprintf("%sstandby_sources[%d]", key, j), Feed{Host: f.Host + " standby", Source: source}, waiting)
+		}
 		m.checkHost(key+"host", f.Host)
 	}
 	doors, _, _ := net.SplitHostPort(v.Doors.Public())

@@ -20,6 +20,7 @@ func (v *Venue) For(needs Needs) *Venue {
 		own.Feeds = slices.Clone(v.Feeds)
 		for i := range own.Feeds {
 			own.Feeds[i].Source, own.Feeds[i].MoreSources = "", nil
+			own.Feeds[i].StandbySources = slices.Repeat([]string{"hidden"}, len(v.Feeds[i].StandbySources)) // the status tells whether one is ready
 		}
 	}
 	if !needs.KeySet {

@@ -168,6 +168,8 @@ type Feed struct {
 	PassthroughKbps []plan.Kbps `yaml:"passthrough_kbps,omitempty,flow"`
 	// MoreSources are further streams of that encoder. Only the Source's sound and captions are taken.
 	MoreSources []string `yaml:"more_sources,omitempty" venue:"prose"`
+	// StandbySources are the Source and any MoreSources of a second encoder, which has the feed while the first is silent.
+	StandbySources []string `yaml:"standby_sources,omitempty" venue:"prose"`
 	// Encoder is one of Encoders, or empty for the first.
 	Encoder string `yaml:"encoder,omitempty"`
 }

@@ -240,7 +240,7 @@ func (c *Cutter) cutPart(now time.Time) bool {
 		if part.Inits[rung] = p.init; p.state == ready {
 			part.Samples[rung] = p.take(counts[rung], c.index, c.period)
 		}
-		if rung > 0 && !c.fits(rung) {
+		if p.withheld = c.index > 0 && p.withheld || rung > 0 && !c.fits(rung); p.withheld {
 			part.Samples[rung] = nil
 			if p != lead {
 				p.state = broken

@@ -74,10 +74,11 @@ type picture struct {
 	kbps             plan.Kbps     // as it was then judged
 
 	// Of the segment that is being cut:
-	state  state
-	origin Frame         // its first frame
-	taken  time.Duration // the DTS of the last that was taken
-	sent   int           // bytes
+	state    state
+	origin   Frame         // its first frame
+	taken    time.Duration // the DTS of the last that was taken
+	sent     int           // bytes
+	withheld bool          // it has been too large
 }
 
 type state int

@@ -154,6 +154,12 @@ func (s *Sound) add(sample int, bytes []byte) {
 // Expect says that a source has connected, whose first sound is worth waiting for.
 func (s *Sound) Expect() { s.update(func() { s.heard = time.Now() }) }
 
+// Silence is for how long none has come.
+func (s *Sound) Silence() (d time.Duration) {
+	s.update(func() { d = time.Since(s.heard) })
+	return d
+}
+
 // Awaited tells whether the rest of the part that begins at a stamp is still on its way.
 func (s *Sound) Awaited(stamp time.Duration) bool {
 	s.mu.Lock()

@@ -2,7 +2,6 @@ package whip
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -65,11 +64,14 @@ func newReceiver(connected context.Context, hangUp context.CancelCauseFunc, peer
 }
 
 func (r *receiver) pass(read func() (arrival, error)) {
-	for a, err := read(); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrClosedPipe) && r.connected.Err() == nil; a, err = read() {
-		if err == nil {
+	const mostFailures = 100 // in a row. One may be of a packet that is not well-formed.
+	for failures := 0; failures < mostFailures; failures++ {
+		if a, err := read(); err == nil {
 			select {
 			case r.arrivals <- a:
+				failures = 0
 			case <-r.connected.Done():
+				return
 			}
 		}
 	}

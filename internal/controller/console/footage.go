@@ -38,6 +38,10 @@ func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
 		camera.BlackedOut = slices.ContainsFunc(current[s.Name], func(s ingest.Status) bool { return s.BlackedOutFrom != nil })
 		judgeFootage(&camera, current[s.Name])
 		camera.State = stateOf(camera, s.SilentMs)
+		if f, _ := v.Feed(s.Name); len(f.StandbySources) > 0 {
+			camera.Standby = new(slices.ContainsFunc(current[s.Name], func(s ingest.Status) bool { return s.Standby }))
+			camera.State += map[bool]string{true: ", standby ready", false: ", no standby ready"}[*camera.Standby]
+		}
 		cameras = append(cameras, camera)
 	}
 	return cameras
