@@ -76,3 +76,8 @@ Two tries at origins that are apart, with no edge between them, still get two st
 `lab/sim/origins` has a mode with three keepers that stop, fill up and lose their disks, and 11 mutants for it. 1,000 seeds pass. The first run failed in 6 of 100, all since the judge did not know that a replay could be held without a twin.
 
 On real processes, v0.5.3 played the withdrawn replay, counted events 1 and 2 for one request, and listed nothing from a recopied folder. On a venue that was upgraded from it with one origin down, the same steps gave 404, event 1 twice, and 503.
+
+## A withdrawal on one disk, and its twin on the other
+
+At an upgrade, an origin cleared any cut that it knew when it had read its disk, as one that the last release had offered. But a peer could list its own twin of a withdrawn cut before then, and a clearance is for good.
+`TestTheTwinsAndWithdrawalsOfTheLastReleaseOpenWhole` hung in 5 of 36 runs side by side. Only a cut from the same disk is cleared now, and it passed 60 of 60.

@@ -105,11 +105,11 @@ func (c *Catalog) mustHold(t *take) bool {
 	return undecided && t.Try().MayBeWithdrawn() && slices.ContainsFunc(c.feeds[t.Feed], isWithdrawnReplay)
 }
 
-// holdLoaded follows the reading of the disk. A replay that an earlier release kept beside a withdrawal was offered to fans, and stays so.
+// holdLoaded follows the reading of the disk. A replay that an earlier release kept beside a withdrawal on this disk was offered to fans, and stays so.
 func (c *Catalog) holdLoaded() {
 	for _, t := range slices.Clone(c.kept) {
 		hold := media.Cleared
-		if slices.ContainsFunc(c.feeds[t.Feed], func(other *take) bool { return isWithdrawnReplay(other) && !other.named }) {
+		if !t.named || slices.ContainsFunc(c.feeds[t.Feed], func(other *take) bool { return isWithdrawnReplay(other) && !other.named }) {
 			hold = media.Held
 		}
 		if c.mustHold(t) {

@@ -189,3 +189,14 @@ func TestAnUploadThatWasGivenUpHoldsNoCutOnceTheOriginsMeet(t *testing.T) {
 	meet(t, c, stump)
 	wantOffered(t, c, link, true, cut)
 }
+
+func TestACutThatAPeerListsWhileTheDiskIsReadIsHeldByAWithdrawalOnThatDisk(t *testing.T) {
+	withdrawn, _ := twin(1, now)
+	other, _ := twin(2, now)
+	withdrawn.Merge(media.Description{Removal: media.Withdrawn})
+	c := New(now, paired())
+	c.Restore(now, withdrawn)
+	meet(t, c, other)
+	c.Loaded(now, true, nil)
+	wantOffered(t, c, linkOf(c), false, other)
+}
