@@ -128,6 +128,7 @@ export enum Grade {
   Down = 2,
 }
 export const REDIAL_ALONE = 1000000000;
+export const STORM_TIME = 4000000000;
 export const PROOF_WITHIN = 3000000000;
 export const SEARCH_PAUSE = 4000000000;
 export const MOST_SEARCH_PAUSE = 60000000000;

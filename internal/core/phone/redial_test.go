@@ -67,3 +67,19 @@ func TestAfterAResetAPhoneLeavesAnEdgeThatHasDiedOrHangs(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeThatHasJustAnsweredARedialMayBeLateWithAPart(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 1, 10*time.Second)
+	v.tap("main")
+	v.reset()
+	v.run(200 * ms)
+	v.strike(10, edgeFaults["paused"])
+	v.tap("main")
+	v.run(600 * ms)
+	v.strike(10, func(n *node) { n.paused = false })
+	v.run(10 * time.Second)
+	if v.wantSettled(); len(v.dials) != 1 {
+		t.Errorf("it dialled %v", v.dials)
+	}
+}

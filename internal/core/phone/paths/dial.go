@@ -46,7 +46,8 @@ type dialer struct {
 	stage  stage
 	failed bool // the last dial or connection did
 	// redials says that its connection was reset, and that the one dial which follows that has not ended (redial.go).
-	redials bool
+	// redialled says that the present connection came of it.
+	redials, redialled bool
 	// misses counts the dials that TCP did not answer in time. An answer leaves it alone, so a path that needed patience has it at once the next time.
 	misses int
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
@@ -63,7 +64,7 @@ func (d *dialer) lost(now, pause time.Duration) {
 }
 
 func (d *dialer) welcomed() {
-	if d.stage, d.failed, d.redials = connected, false, false; d.hurried {
+	if d.stage, d.failed, d.redials, d.redialled = connected, false, false, d.redials; d.hurried {
 		d.misses = 0
 	}
 }

@@ -19,6 +19,13 @@ import (
 // redialAlone is how long a redial that TCP has answered has to itself. An edge that hangs resets nothing, so this one is only busy.
 const redialAlone = 2 * answerWithin
 
+// stormTime is about how long edges stay late after a whole hall has been reset. A phone's other paths return in its second half, once
+// those that came first have refilled their buffers.
+const stormTime = 4 * unhurried
+
+// isBusy tells whether the path's edge has only just answered a redial. If that is late with a part, it is most likely answering others.
+func (a *Path) isBusy(now time.Duration) bool { return a.redialled && now < a.resetAt+stormTime }
+
 // worthRedial tells whether a connection that has just ended was one to keep. One that ends as soon as it begins is left to the usual pauses.
 func (a *Path) worthRedial(now time.Duration) bool {
 	sends := a.placement == nil || a.placement.Edge == a.edge
@@ -44,7 +51,7 @@ func (ps *Set) redial(c *clock.Clock, a *Path, watching bool) bool {
 	}
 	delay, _ := ps.standbyDelay(c, a, true)
 	if !watching || slices.ContainsFunc(ps.All, isBack) {
-		delay = unhurried + a.within(2*unhurried)
+		delay = stormTime/2 + a.within(stormTime/2)
 	}
 	if !slices.ContainsFunc(ps.All, goesFirst) && c.Reached(a.resetAt+delay) {
 		a.dialAt = c.Now

@@ -15,6 +15,7 @@ export class Dialer {
   stage = Stage.Idle;
   failed = false;
   redials = false;
+  redialled = false;
   dialAt: Duration = 0;
   private hurried = false;
   private quickUntil: Duration = 0;
@@ -49,6 +50,7 @@ export class Dialer {
   }
 
   welcomed(): void {
+    this.redialled = this.redials;
     [this.stage, this.failed, this.redials] = [Stage.Connected, false, false];
     if (this.hurried) this.misses = 0;
   }

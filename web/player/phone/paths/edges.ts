@@ -9,6 +9,7 @@ import {
   REPAIR_TIME,
   SHUN_FOR,
   SILENT_AFTER,
+  STORM_TIME,
   Stage,
   UNHURRIED,
   WARY_FOR,
@@ -58,7 +59,9 @@ export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
 
 export function miss(c: Clock, paths: Paths, late: Path): void {
   const there = paths.all.filter((a) => a.edge === late.edge);
-  const lives = there.some((a) => c.now < a.heard + 2 * a.status.roundTrip + GRACE);
+  const lives = there.some(
+    (a) => c.now < a.heard + 2 * a.status.roundTrip + GRACE || (a.dialer.redialled && c.now < a.resetAt + STORM_TIME),
+  );
   if (!late.shared || late.status.overloaded || late.status.granted.grant.waiting || lives) return;
   for (const a of there) if (a.connected) a.missedAt ||= c.now;
   paths.grade(c, true);

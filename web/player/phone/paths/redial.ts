@@ -1,5 +1,5 @@
 // After a reset, a phone redials its paths' own edges, one at a time, as in redial.go.
-import { Grade, REDIAL_ALONE, SILENT_AFTER, Stage, UNHURRIED } from "../../generated";
+import { Grade, REDIAL_ALONE, SILENT_AFTER, STORM_TIME, Stage } from "../../generated";
 import { type Duration, shareOn } from "../../plan";
 import type { Clock } from "../clock";
 import type { Path } from "./path";
@@ -25,7 +25,7 @@ export function redial(c: Clock, paths: Paths, a: Path, watching: boolean, stand
   const isBack = ({ resetAt, grade, kbps, ladder }: Path) =>
     resetAt !== 0 && resetAt > a.resetAt - SILENT_AFTER && grade !== Grade.Down && kbps >= (ladder[1] ?? ladder[0]);
   let delay = standbyDelay();
-  if (!watching || paths.all.some(isBack)) delay = UNHURRIED + a.dialer.within(2 * UNHURRIED);
+  if (!watching || paths.all.some(isBack)) delay = STORM_TIME / 2 + a.dialer.within(STORM_TIME / 2);
   if (!paths.all.some(goesFirst) && c.reached(a.resetAt + delay)) {
     a.dialer.dialAt = c.now;
     a.dialer.dial(c, a.standby?.dialer);
