@@ -24,10 +24,14 @@ const longestUnread = time.Minute
 // Unread tells whether the path is a client's, whose viewer has stopped reading.
 func (p *Path) Unread() bool { return !p.sched.IsPhone() && p.sched.Rate.Choked() }
 
-// patience is how long the path may deliver nothing of what it has been given.
+// patience is how long the path may deliver nothing of what it has been given. A silent one whose phone has connected again has lost its
+// address. Its overdue pieces would pass for the link's own lateness, and have others held back for them.
 func (p *Path) patience() time.Duration {
 	if p.Unread() {
 		return longestUnread
+	}
+	if paths := p.viewer.paths; p.sched.IsPhone() && p != paths[len(paths)-1] {
+		return proto.SilentAfter
 	}
 	return proto.GiveUpAfter
 }

@@ -290,7 +290,9 @@ func (a *Path) failing(c *clock.Clock, watching bool) bool {
 
 // Miss follows a part that is overdue for no known reason. If nothing has come from its edge either, on any link, that edge may have failed.
 func (ps *Set) Miss(c *clock.Clock, late *Path) {
-	lives := func(a *Path) bool { return a.edge == late.edge && (c.Now < a.Heard+2*a.Status.RoundTrip+Grace || a.isBusy(c.Now)) }
+	lives := func(a *Path) bool {
+		return a.edge == late.edge && (c.Now < a.Heard+2*a.Status.RoundTrip+Grace || a.isBusy(c.Now))
+	}
 	if !late.Shared || late.Status.Overloaded || late.Status.Granted.Grant.Waiting || slices.ContainsFunc(ps.All, lives) {
 		return
 	}
