@@ -32,7 +32,7 @@ func TestAFileIsPublishedOnceAndOnlyWhenWhole(t *testing.T) {
 			}
 			return err
 		}}
-		go w.Run(t.Context())
+		go func() { _ = w.Run(t.Context()) }() // the folder exists
 		want := func(after time.Duration, texts ...string) {
 			t.Helper()
 			time.Sleep(after)

@@ -50,7 +50,7 @@ func TestWhatATicketOpens(t *testing.T) {
 
 func TestAClaimThatIsNotUnderstoodIsRefused(t *testing.T) {
 	for _, claim := range []string{
-		`"main"`, `[""]`, `[null]`, `[7]`, `["goal-*"]`, `[{"feed": "main", "untill": 5}]`, `[{"feed": "main", "from": 5, "until": 5}]`,
+		`"main"`, `[""]`, `[null]`, `[7]`, `["goal-*"]`, `[{"feed": "main", "end": 5}]`, `[{"feed": "main", "from": 5, "until": 5}]`,
 		`[{"feed": "main", "until": 1799130492120}]`, `[{"feed": "main", "from": "20:45"}]`,
 	} {
 		if json.Unmarshal([]byte(claim), new(Set)) == nil {
