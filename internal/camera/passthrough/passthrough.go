@@ -5,7 +5,7 @@
 //   - The lowest of its pictures is the lead. A segment begins at a key frame of the lead, and takes the next 2 s of it. If that is cut short by
 //     a loss or a jump of the stamps, the segment ends short, and the next key frame begins another. So every frame that is sent can be decoded.
 //   - Any other picture is in a segment only from a key frame at the same instant, and only until it breaks or falls a second behind.
-//     So a phone can always change rung between segments, and a higher rung never costs a fan the picture.
+//     So a phone can always change rung between segments, and a higher rung never holds up the lowest for longer.
 //   - Only the times are rewritten. Delimiters and padding are left out, and each key frame gets its parameters.
 //
 // Every take needs the ladder's lowest rung. If the encoder sends none, that alone is Derived from the lead.
@@ -106,7 +106,7 @@ func (c *Cutter) Add(f Frame) {
 		c.newest = slices.MaxFunc([]time.Time{c.newest, f.Arrived}, time.Time.Compare)
 	}
 	if c.derives && p == c.lead {
-		c.Out.Derive(f, p.step)
+		c.Out.Derive(p.newest, p.step)
 	}
 	if p.run > rateTime && p.init == nil {
 		c.Warn("a picture has no key frames: set the encoder to closed GOPs, with an IDR frame every 2 s and no intra refresh", "picture", p)
@@ -123,7 +123,7 @@ func (c *Cutter) replace(name [2]int, sps []byte) *picture {
 	}
 	p, err := newPicture(name[0], sps)
 	if err != nil {
-		c.Warn("a picture cannot be passed through", "why", err)
+		c.Warn("a picture cannot be passed through", "why", err.Error())
 		return nil
 	}
 	c.pictures[name] = p

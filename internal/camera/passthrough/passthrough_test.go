@@ -3,11 +3,14 @@ package passthrough
 import (
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -48,7 +51,10 @@ func (e encoder) frames(track int, length time.Duration) (all []Frame) {
 		slice := make([]byte, e.kbps.Bytes(step))
 		f := Frame{Stream: e.stream, Coded: tracks.Coded{Track: track, PTS: e.base + at, DTS: e.base + at, Arrived: start.Add(at + step + e.late), Units: [][]byte{slice}}}
 		if slice[0] = 1; inGOP == 0 {
-			slice[0], f.Units = 5, [][]byte{{9, 0}, sps, {0x68, 1}, slice}
+			slice[0] = 5
+		}
+		if n == e.firstKey { // only once, as by RTMP
+			f.Units = [][]byte{{9, 0}, sps, {0x68, 1}, slice}
 		}
 		if e.reordered {
 			if f.DTS -= step; inGOP > 0 && inGOP < gop-1 {
@@ -82,6 +88,9 @@ func (s *story) Pause(later time.Duration, late bool) {
 func (s *story) Derive(f Frame, _ time.Duration) {
 	sps, _ := hex.DecodeString(small)
 	slice := []byte{1}
+	if f.IsKey() && !slices.ContainsFunc(f.Units, isA(h264.NALUTypeSPS)) {
+		s.t.Error("a key frame is given to a decoder with no parameters")
+	}
 	if f.Stream, f.Track = Derived, 0; f.IsKey() {
 		f.Units = [][]byte{sps, {0x68, 1}, {5}}
 	} else {
@@ -126,7 +135,8 @@ func (s *story) EndSegment() {
 func play(t *testing.T, rates []plan.Kbps, length time.Duration, encoders ...encoder) *story {
 	s := &story{t: t}
 	c := Cutter{Ladder: ladder, Rates: rates, Out: s, PictureKbps: func(rung int) plan.Kbps { return ladder[rung] }, Warn: func(message string, args ...any) {
-		s.warnings = append(s.warnings, fmt.Sprint(message, args))
+		said, _ := json.Marshal(args) // as the log has them
+		s.warnings = append(s.warnings, message+string(said))
 	}}
 	var frames []Frame
 	for track, e := range encoders {
@@ -208,8 +218,8 @@ func TestSegmentsFollowTheEncodersKeyFrames(t *testing.T) {
 		"a longer interval above":   {ladderOf{2: {gop: 100}}, "XXX XX0 XXX XX0 XXX XX0", "do not line up"},
 		"key frames every 4 s":      {both(encoder{gop: 100}), "XXX 2s XXX 2s XXX 2s", "interval to 2 s"},
 		"59 frames at 29.97":        {both(encoder{step: ntsc, gop: 59}), "XXX XXX XXX XXX XXX XXX", "not quite 2 s"},
-		"twice its rung's bitrate":  {ladderOf{2: {kbps: 3200}}, "XXX XXX XXX XXX XXX XX0", "set_kbps 1600 measured_kbps 32"},
-		"a fifth of it":             {ladderOf{2: {kbps: 320}}, "XXX XXX XXX XXX XXX XXX", "set_kbps 1600 measured_kbps 32"},
+		"twice its rung's bitrate":  {ladderOf{2: {kbps: 3200}}, "XXX XXX XXX XXX XXX XX0", `"256x144","rung_kbps",1600,"set_kbps",1600,"measured_kbps",32`},
+		"a fifth of it":             {ladderOf{2: {kbps: 320}}, "XXX XXX XXX XXX XXX XXX", `"set_kbps",1600,"measured_kbps",32`},
 		"an interlaced picture":     {ladderOf{2: {sps: interlaced}}, "XX- XX- XX- XX- XX- XX-", "set the encoder to deinterlace"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -91,6 +91,9 @@ const (
 
 func (p *picture) String() string { return fmt.Sprintf("%dx%d", p.width, p.height) }
 
+// MarshalText names it in a log.
+func (p *picture) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
 // newPicture fails for one that some phones cannot decode.
 func newPicture(stream int, sps []byte) (*picture, error) {
 	var s h264.SPS
