@@ -43,5 +43,6 @@ With three, system calls are 25% of the process, the scheduler 15%, reading MPEG
 
 - **That the library's decoding times would do for RTP.** They only have to rise, and are uneven with B-frames. Parts were cut wrongly and a segment lost its last frames. Each picture now gets the earliest stamp that is unused.
 - **That sound may stray by a whole frame before it is corrected.** It stayed 26 ms early after its encoder restarted. Over half a frame is enough to keep it from wavering.
+- **That HLS needed nothing of its own.** The decoder of its sound took the remuxed copy for a live source, so segments went out in bursts and their times were flagged.
 - **That a key frame has its parameters.** RTMP sends them once. When the smallest stream was killed, the decoder that was to make the lowest rung got none, and the feed stayed off the air. Only a trial with real processes showed it.
 - **That a picture which is silent while another flows has died.** After a gap in all of them, the first to return was taken for the whole ladder. Each must now flow for a segment before the rungs are arranged anew.

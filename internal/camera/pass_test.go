@@ -7,8 +7,11 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -141,6 +144,8 @@ func (m movie) wantPicturesOf(t *testing.T, file string, track int) {
 
 func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 	file, ntsc := ladderFile(t, "30"), ladderFile(t, "30000/1001")
+	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(fileOf(t, "m3u8", "-i "+file+" -map 0 -c copy -hls_playlist_type vod")))))
+	t.Cleanup(server.Close)
 	const srt1, toSRT1 = "srt://0.0.0.0:PORT1", " -f mpegts srt://127.0.0.1:PORT1?passphrase=KEY"
 	for name, c := range map[string]struct {
 		venue.Feed
@@ -155,6 +160,7 @@ func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 			venue.Feed{Source: "rtsp://0.0.0.0:PORT1", PassthroughKbps: twoRungs[1:]}, fileOf(t, "mp4", "-i "+file+" -map 0 -c copy"),
 			"-map 0:1 -map 0:2 -c copy -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT1/KEY",
 		},
+		"a playlist":    {venue.Feed{Source: server.URL + "/source.m3u8", PassthroughKbps: twoRungs}, file, ""},
 		"a looped file": {venue.Feed{Source: fileOf(t, "mkv", "-i "+file+" -map 0 -c copy"), PassthroughKbps: twoRungs}, file, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -162,7 +168,11 @@ func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 			if c.output != "" {
 				c.output = "-re -i " + c.file + " " + c.output
 			}
+			began := time.Now()
 			seqs := air(t, c.Feed, c.output, hasSound)
+			if took := time.Since(began); took < 5*time.Second {
+				t.Errorf("three segments took %v", took)
+			}
 			for rung := range twoRungs {
 				m := movieAt(t, seqs, rung, len(twoRungs))
 				m.wantInStep(t, 4, 0)

@@ -87,7 +87,8 @@ func (d *Decoder) remux(ctx context.Context, input []string, stdin io.Reader) er
 		_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
 		_ = p.In.Close()
 	}()
-	if d.fetched && !d.Live() && d.Facts.Schedule.Load() == nil {
+	unknown := d.fetched && !d.Live() && d.Facts.Schedule.Load() == nil
+	if d.fetched = false; unknown { // or else the decoder of its sound would judge by the copy, which states no length
 		err = d.FetchStream(ctx, p.Out)
 	} else {
 		err = d.Stream(ctx, p.Out)
