@@ -24,3 +24,17 @@ So the last release broke its promise in the first hall on one evening in eight,
 | **Leave the tests as they are, and mark them as open bugs** | Chosen. |
 
 **Cost.** While they are marked, these eight guard against nothing. No cause has been traced. A mend should be judged by the rate over hundreds of networks, as above, and not by these tests' turning green.
+
+## The far link's sag, traced
+
+Three fans need a wire that has fallen to 7 Mbit/s, and their fair rung is 2 only with their paths of 400 kbit/s to the other link. The plan hardly uses those, and books the slow wire at 6.0 Mbit/s,
+a tenth under its payload. So their base was 1, and [the sixteenth of doubt](n-plan-15-small-full-links.md) on a small link did not make it tight. A lost packet then sent a fan to rung 0.
+
+| A small link's doubt, once its wire has been found slow | Networks 101 to 160 | 201 to 300, held back |
+|---|---|---|
+| A sixteenth | 12 broke promise 5 | 13 |
+| What it books under its payload, up to an eighth | 4 | |
+| Twice that, up to a quarter | 1 | |
+| **A fifth** (`solver/floor.go`) | | **3**, of which one is a stall |
+
+The jam of a slow wire (5 of 40 networks, then 4) and the fades on one (1 of 40) did not change. Those, the other two halls of N-chance-1, and N-chance-2 and -3 have not been traced.

@@ -16,6 +16,9 @@ const (
 	// A link that has refused a rung gets less doubt if that much of it would not carry one viewer. Its few viewers need
 	// the rung under their base, and stall without it.
 	smallLinkDoubt = 16
+	// It gets more if it is that small only because its wire has been found slow. It then books a tenth under what it measures, and its
+	// viewers' weak paths to other links, which the plan hardly uses, may carry as much again.
+	slowLinkDoubt = 5
 )
 
 // mayCarry tells whether paths that are planned with so much in all might carry a rate.
@@ -66,7 +69,9 @@ func (n *sector) mayReach(l *link, hoped *[plan.MaxRungs]float64, top rung) rung
 		}
 		more := l.capacityKbps / linkDoubt
 		if l.closedAt[strained] <= r && more < int64(n.rate[plan.FullSpeed][r]) {
-			more = l.capacityKbps / smallLinkDoubt
+			if more = l.capacityKbps / smallLinkDoubt; l.slow {
+				more = l.capacityKbps / slowLinkDoubt
+			}
 		}
 		if load > float64(l.capacityKbps+more) {
 			return r - 1

@@ -78,6 +78,19 @@ func TestPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
 	}
 }
 
+// The same link books so little only because its wire has been found slow, and the wire itself nearly carries the next rung.
+func TestPhonesOnASmallSlowWireKeepToTheirBase(t *testing.T) {
+	h := newHall(1, plan.Ladder{800, 1400, 2400}, 8700)
+	h.links[0].WireKbps, h.links[0].DeclaredKbps = 10_000, 15_000
+	for range 4 {
+		h.add(2, []plan.Path{{MeasuredKbps: 50_000}})
+	}
+	h.run(t, 10)
+	if g := h.plan.Grants[0]; g.Base != 1 || g.Floor() != 1 {
+		t.Errorf("%+v has the floor %d, want its base of 1", g, g.Floor())
+	}
+}
+
 // Two full links have 40 viewers each. The first just carries rung 2 for all of its own, and the second just misses that. Rung 3 is far out
 // of everyone's reach, so a viewer at rung 2 may go down to 1, whether or not it reaches the second link too.
 func TestALinkThatMissesALowerRungDoesNotMakeAGrantTight(t *testing.T) {

@@ -25,7 +25,10 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly, movable: status.Movable, drained: status.Draining})
+		s.links = append(s.links, link{
+			id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly, movable: status.Movable, drained: status.Draining,
+			slow: status.WireKbps > 0 && status.WireKbps < status.DeclaredKbps,
+		})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges

@@ -60,6 +60,7 @@ type link struct {
 	lowestOnly   bool
 	movable      bool
 	drained      bool
+	slow         bool // its wire has been found to carry less than it should
 	mayReach     rung // see floor.go
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
@@ -67,7 +68,7 @@ type link struct {
 
 func emptyLink(whole link, capacityKbps int64) link {
 	return link{
-		id: whole.id, movable: whole.movable, drained: whole.drained, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
+		id: whole.id, slow: whole.slow, movable: whole.movable, drained: whole.drained, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
 		closedAt: [efforts]rung{never, never, never},
 	}
 }

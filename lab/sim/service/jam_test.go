@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -12,9 +11,6 @@ import (
 // One wire falls silently from 107 to 6 Mbit/s, and a fan with weak paths needs it.
 func TestAWeakPathOutlastsTheJamOfASlowWire(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-chance-1", "steady waits") {
-		return
-	}
 	s, err := scenario.Load("testdata/slow-wire.json")
 	rig.Must(t, err)
 	var under, waits float64

@@ -85,9 +85,6 @@ func TestASagIsSeenOverFarLossyPaths(t *testing.T) {
 // A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.
 func TestFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-chance-1", "two rungs under its fair one") {
-		return
-	}
 	h := newHall(36,
 		scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 23, JitterMs: 10, LossPercent: 1},
 		scenario.Link{ID: "L1", Kbps: 54_000, DelayMs: 42, JitterMs: 10, LossPercent: 1})
