@@ -67,7 +67,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Where promise 5 stands at v0.5.3](promise-5-at-v0.5.3.md): the counts, and the causes on Wi-Fi.
 - [Promise 5 on radios, a third tracing](runs-on-sparse-radios.md): the causes that are left, and seven rules that lost.
 - [Rates that jump](jumps-in-rates.md): how an edge sees a fade that nobody reports, and its end.
-- [Equal turns, and runs of other traffic](turns-on-radios.md): the breaches on radios by cause, and what halved them.
+- [Equal turns, and runs of other traffic](turns-on-radios.md): the breaches on radios by cause, and what halved them. Its window and its lagging paths are replaced by the next.
+- [Borrowed airtime](borrowed-airtime.md): when a radio takes turns from other traffic, who waits for whom, and thirty rules measured in random combinations.
 - [The window on wires](window-on-wires.md): why wires keep their trials.
 - [Solo rates](solo-rates.md): two ways to learn each phone's rate without being told.
 
