@@ -36,8 +36,6 @@ const (
 
 // Governor is one worker's. Its links share one core, so they are thrifty together.
 type Governor struct {
-	least, nextLeast, pressedAt time.Duration
-
 	wokeAt, late, took       time.Duration
 	heldUp, overloaded       bool
 	thriftyUntil, crawlUntil time.Duration
@@ -86,21 +84,6 @@ func (g *Governor) BusyPercent() int { return int(100 * g.busy / plan.Slot) }
 
 // Lateness is how long after their time ticks usually run.
 func (g *Governor) Lateness() time.Duration { return g.late }
-
-// Press takes in one link's slack.
-func (g *Governor) Press(slack time.Duration) {
-	if g.nextLeast = min(g.nextLeast, slack); g.wokeAt > g.pressedAt+plan.Slot/2 {
-		g.least, g.nextLeast, g.pressedAt = g.nextLeast, time.Hour, g.wokeAt
-	}
-}
-
-// Horizon is how far ahead any link may send.
-func (g *Governor) Horizon() time.Duration {
-	if g.overloaded {
-		return max(g.least+plan.Slot, 1100*time.Millisecond)
-	}
-	return time.Hour
-}
 
 // Saturation rises from 0 to 1 as a busy worker goes from thrifty to well overloaded. The lateness of one that has little to do is its machine's.
 func (g *Governor) Saturation() float64 {

@@ -40,8 +40,6 @@ type Link interface {
 
 // Controller is one link's. It is not safe for concurrent use.
 type Controller struct {
-	usual, usualAt time.Duration
-
 	id        plan.LinkID
 	ladder    plan.Ladder
 	link      Link
@@ -107,8 +105,6 @@ func (c *Controller) Review(now time.Duration, viewers int, last ledger.Slot) {
 		others, _ = s.Slack(now, viewers, 1, c.roomy(last))
 		c.setLimit(c.limitFor(now, others))
 	}
-	c.link.Governor().Press(others)
-	c.usual, c.usualAt = c.usual+(min(others, s.LiveDelay)-c.usual)*min(now-c.usualAt, time.Second)/time.Second, now
 	c.reviewStrain(now, others, plan.RateOf(last.SentBytes, plan.Slot))
 }
 

@@ -64,7 +64,6 @@ func (d *demand) ceiling(room, payload plan.Kbps, weight float64) proto.Ceiling 
 
 // wireLimit goes no more than one rung under the fair one, unless the pictures are so heavy that all of the wire could not carry that.
 func (c *Controller) wireLimit(now, slack time.Duration) limit {
-	slack -= max(0, c.usual-slack) * 3 / 2
 	given := math.Pow(c.scheduler.Lacking(slack), shedCurve)
 	usable := tolerance * (1 - given*mostShed)
 	weight := c.weight(now)

@@ -15,7 +15,7 @@ const aboutToPlay = 200 * time.Millisecond
 // for which a socket had room.
 func (s *Scheduler) Pump(now time.Duration) (held bool) {
 	p := s.pick(now)
-	for pieces := 0; p != nil && (pieces > 0 || p.next.due < now+s.Link.Governor().Horizon()) && (s.Estimator.Open() || pieces > 0 && !s.Link.Governor().Thrifty()) && s.send(now, p); {
+	for pieces := 0; p != nil && (s.Estimator.Open() || pieces > 0 && !s.Link.Governor().Thrifty()) && s.send(now, p); {
 		if pieces++; !s.goesOn(now, p, pieces) {
 			p, pieces = s.pick(now), 0
 		}
