@@ -33,6 +33,25 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 		e.GuestKbps += max(kbps, min(l.SentKbps, max(lendable, l.DeclaredKbps/loan.SharedSlots-e.GuestKbps)))
 		estimates[l.Link] = e
 	}
+	in.offerToBackups(now, estimates)
+}
+
+// offerToBackups is for the links whose senders have missed two batches. Their phones are on their way to the backups, faster than batches
+// can ask for them, and the sender's last word still counts them. So a backup is offered all that the other guests are not. That is not taken from the
+// sender, which may only be late: a guest borrows nothing that an edge which it hears has kept.
+func (in *Intake) offerToBackups(now time.Duration, estimates map[plan.LinkID]proto.Estimates) {
+	for sender := range in.sent {
+		backup := in.word(route{sender.Link, in.sender(sender.Link).Backup})
+		if backup == nil || backup == sender || !backup.Guest || !backup.Alive(now) || backup.Sent <= sender.Sent+heardFor {
+			continue
+		}
+		e := estimates[sender.Link]
+		if e.Loans == nil {
+			e.Loans = map[plan.EdgeID]plan.Kbps{}
+		}
+		e.Loans[backup.Edge] += max(0, backup.DeclaredKbps-e.GuestKbps)
+		estimates[sender.Link] = e
+	}
 }
 
 // lendable is what the sender of a guest's link can lend.
