@@ -39,6 +39,7 @@ const (
 type list struct {
 	asked       bool          // some viewer has, since the last tick
 	unsettled   bool          // some place is, as of the last review
+	refuses     bool          // somebody, likewise
 	behindUntil time.Duration // a segment after a viewer with a place last ran dry
 	oustsAt     time.Duration // the earliest that more viewers with other links may lose their places
 	// awaitedKbps is as of the last review, and so is takeoverKbps, which is the same if the edge has plans.
@@ -61,7 +62,13 @@ func (a *Admission) Refuses(now time.Duration, s *Seat) bool { return s.refused 
 // Ended tells whether it gives places, and a viewer's replay has ended.
 func (a *Admission) Ended(now time.Duration, s *Seat) bool { return s.idle && a.GivesPlaces(now) }
 
-// SeniorsFirst is the deadline under which pieces go in order of Compare, if the link gives places. So it is the last in the list who pay
+// IsShort tells whether it gives places, and may have too few. A new sender that only waits for the fence, and has refused nobody, has the phones
+// that the last plan found room for. They are all behind at once, and catch up soonest in order of deadline.
+func (a *Admission) IsShort(now time.Duration) bool {
+	return a.GivesPlaces(now) && (a.list.refuses || a.Overdue(now))
+}
+
+// SeniorsFirst is the deadline under which pieces go in order of Compare, if the link IsShort. So it is the last in the list who pay
 // for a burst. It is doubled while some place is not settled, since links that take in a rush each guess that the others will serve it too.
 func (a *Admission) SeniorsFirst() time.Duration {
 	if a.list.unsettled {
@@ -128,6 +135,7 @@ func ranked(all []Viewer) []Viewer {
 func (a *Admission) givePlaces(now time.Duration, watchers []Viewer) {
 	whole, free := a.rooms()
 	awaited := a.list.awaitedKbps
+	a.list.refuses = false
 	spared := 0 // so many of the first holders
 	for _, v := range watchers {
 		if v.Seated().holds() {
@@ -177,7 +185,7 @@ func (a *Admission) givePlaces(now time.Duration, watchers []Viewer) {
 		default:
 			s.refused = true
 		}
-		if s.refused != refused {
+		if a.list.refuses = a.list.refuses || s.refused; s.refused != refused {
 			a.Entitle(now, v)
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 	if a.Mute(now) {
 		return nil
 	}
-	if a.GivesPlaces(now) {
+	if a.IsShort(now) {
 		if p := s.seniorInNeed(now); p != nil {
 			return p
 		}
