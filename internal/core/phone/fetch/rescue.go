@@ -68,10 +68,16 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		if a.Status.Overloaded { // its slack may have been told long ago
 			busy = now < a.Heard+proto.OverloadedQuiet || a.Status.Swamped()
 		}
-		if a.Status.Viewing != b.Number || !busy && d.at < a.Status.Feed.End {
-			b.paths.Miss(c, a)
+		part, owed := d.segment.part(d.at), a.QuietUntil() // when its edge should have been heard
+		if a.Status.Viewing != b.Number {
+			owed = min(owed, now, max(part.dealt, a.Heard)+a.Status.RoundTrip+paths.Grace)
+		} else if !busy && d.at < a.Status.Feed.End {
+			owed = min(owed, now)
 		}
-		part, helper := d.segment.part(d.at), b.helperFor(now, a, d, busy)
+		if owed <= now {
+			b.paths.Miss(c, a, owed)
+		}
+		helper := b.helperFor(now, a, d, busy)
 		if helper != nil {
 			part.owed[helper.Slot], helper.Outdated = part.owed[helper.Slot]|d.slices, true
 			b.Withdraw(a, d.at+1)

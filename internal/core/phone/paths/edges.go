@@ -1,7 +1,6 @@
 package paths
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -172,7 +171,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if ready && a.missesPlans() { // a standby is told only once, which may have been before that
 		a.hearPlacement(a.standby)
 	}
-	if ready && (failing || !ps.wouldLoseVideo(a) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime)))) {
+	if ready && (failing || !ps.wouldLoseVideo(a) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.repairedAt)))) {
 		ps.changeOver(c.Now, a)
 		ps.Regrade(c, watching)
 		failing = false
@@ -289,7 +288,8 @@ func (a *Path) failing(c *clock.Clock, watching bool) bool {
 }
 
 // Miss follows a part that is overdue for no known reason. If nothing has come from its edge either, on any link, that edge may have failed.
-func (ps *Set) Miss(c *clock.Clock, late *Path) {
+// It should have been heard by owed, so TCP's repair of a lost packet counts from then.
+func (ps *Set) Miss(c *clock.Clock, late *Path, owed time.Duration) {
 	lives := func(a *Path) bool {
 		return a.edge == late.edge && (c.Now < a.Heard+2*a.Status.RoundTrip+Grace || a.isBusy(c.Now))
 	}
@@ -297,8 +297,8 @@ func (ps *Set) Miss(c *clock.Clock, late *Path) {
 		return
 	}
 	for _, a := range ps.All {
-		if a.edge == late.edge && a.stage == connected {
-			a.MissedAt = cmp.Or(a.MissedAt, c.Now)
+		if a.edge == late.edge && a.stage == connected && a.MissedAt == 0 {
+			a.MissedAt, a.repairedAt = min(c.Now, late.QuietUntil()), owed+proto.RepairTime
 		}
 	}
 	ps.Regrade(c, true)

@@ -77,6 +77,7 @@ type connection struct {
 	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap, named no take for it, and sent no new Cameras
 	camerasAt      time.Duration // when Cameras came
 	MissedAt       time.Duration // since when, unless it is 0, its edge has been both late with a part and silent
+	repairedAt     time.Duration // when TCP would by then have repaired a lost packet
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
 	// It then falls to next, the highest since, or a small fall would let a deep dip count at once.
@@ -213,6 +214,9 @@ func (a *Path) silentAt() time.Duration {
 	}
 	return a.Heard + quiet + proto.SilentAfter - proto.MostQuiet + 2*a.Status.RoundTrip
 }
+
+// QuietUntil is the latest that an edge which keeps up is heard again.
+func (a *Path) QuietUntil() time.Duration { return a.Heard + proto.MostQuiet + a.Status.RoundTrip }
 
 func (a *Path) hangUpAt() time.Duration {
 	if a.Status.Overloaded {

@@ -54,7 +54,11 @@ export class Rescuer {
       const busy = a.status.overloaded
         ? clock.now < a.heard + OVERLOADED_QUIET || a.swamped
         : a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
-      if (a.status.viewing !== v.number || (!busy && d.at < a.status.feed.end)) miss(clock, paths, a);
+      let owed = a.quietUntil;
+      if (a.status.viewing !== v.number)
+        owed = Math.min(owed, clock.now, Math.max(d.part.dealt, a.heard) + a.status.roundTrip + GRACE);
+      else if (!busy && d.at < a.status.feed.end) owed = Math.min(owed, clock.now);
+      if (owed <= clock.now) miss(clock, paths, a, owed);
       const helper = this.helperFor(a, d, lead, busy);
       if (helper) {
         [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];

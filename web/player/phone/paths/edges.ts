@@ -57,13 +57,15 @@ export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   a.hearPlacement(s, missesPlans(a));
 }
 
-export function miss(c: Clock, paths: Paths, late: Path): void {
+export function miss(c: Clock, paths: Paths, late: Path, owed: number): void {
   const there = paths.all.filter((a) => a.edge === late.edge);
   const lives = there.some(
     (a) => c.now < a.heard + 2 * a.status.roundTrip + GRACE || (a.dialer.redialled && c.now < a.resetAt + STORM_TIME),
   );
   if (!late.shared || late.status.overloaded || late.status.granted.grant.waiting || lives) return;
-  for (const a of there) if (a.connected) a.missedAt ||= c.now;
+  for (const a of there) {
+    if (a.connected && !a.missedAt) [a.missedAt, a.repairedAt] = [Math.min(c.now, late.quietUntil), owed + REPAIR_TIME];
+  }
   paths.grade(c, true);
   c.reached(c.now + 1e6);
 }
@@ -90,7 +92,7 @@ export class Steerer {
     const redials = redial(c, paths, a, watching, () => this.standbyDelay(a, true)!);
     if (scout(c, paths, a, failing)) return;
     const s = a.standby;
-    const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
+    const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.repairedAt));
     if (s?.connected && missesPlans(a)) a.hearPlacement(s, true);
     if (
       s?.connected &&

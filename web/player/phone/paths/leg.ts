@@ -59,6 +59,7 @@ class Connection {
   challenge: Challenge | undefined = undefined;
   heard: Duration = 0;
   missedAt: Duration = 0;
+  repairedAt: Duration = 0;
   leastRoundTrip: Duration = 0;
   high: Kbps = 0;
   highAt: Duration = 0;

@@ -117,6 +117,10 @@ export class Path extends Leg {
     return this.connected && this.outdated && !this.status.resting;
   }
 
+  get quietUntil(): Duration {
+    return this.heard + MOST_QUIET + this.status.roundTrip;
+  }
+
   get jammed(): boolean {
     return this.status.slack < div(this.status.liveDelay, 8);
   }
