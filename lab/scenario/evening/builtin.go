@@ -39,6 +39,7 @@ func All() []Evening {
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
 		{"edge-night", "match night from three edges, of which one dies at a goal", onEdges(full(180)), (*script).matchNight},
 		{"edge-faults", "edges fail in every way, and at a goal a whole rack goes silent", onEdges(Options{Seats: 1800, Links: 12, LinkKbps: 300_000, DurationS: 200}), (*script).edgeFaults},
+		{"two-rooms", "four edges stand in two rooms, and one room goes silent at a goal", Options{Seats: 1800, Links: 12, LinkKbps: 300_000, DurationS: 90, Edges: 4}, (*script).twoRooms},
 		{"wifi-night", "match night on radios that share their time, of which one dies", wifi, (*script).wifiNight},
 		{"busy-wifi", "the same with other traffic, loss, roams, and a locator that is late and rough", wifi, (*script).busyWiFi},
 		{"near-live", "match night with the screens 1 s behind the camera", full(180), (*script).nearLive},
@@ -111,6 +112,25 @@ func (s *script) edgeFaults() {
 		corrupt(s.edge(0)), starve(s.edge(1), 5), kill(s.edge(2), scenario.DiskOld))
 	for _, node := range []string{s.edge(0), scenario.Leader, scenario.OriginName(0)} {
 		s.strike(goal+1.3, s.part(0.075), cut(node, scenario.FromAll))
+	}
+}
+
+// twoRooms deals the edges, two controllers and the origins to two rooms. Other controllers have rooms of their own.
+func (s *script) twoRooms() {
+	goal := s.part(0.5)
+	s.Rooms = [][]string{{scenario.OriginName(0)}, {scenario.OriginName(1)}}
+	for i := range min(2, s.Controllers-1) {
+		s.Rooms[i] = append(s.Rooms[i], scenario.ControllerName(i))
+	}
+	for i, edge := range s.EdgeNames() {
+		s.Rooms[i%2] = append(s.Rooms[i%2], edge)
+	}
+	s.fill()
+	s.goal(goal, 0.7, 10)
+	for _, node := range s.Rooms[1] {
+		fault := cut(node, scenario.FromAll)
+		fault.ForS = s.part(0.2)
+		s.add(goal+s.part(0.048), fault)
 	}
 }
 
