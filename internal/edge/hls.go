@@ -17,14 +17,28 @@ import (
 
 // This is the link as stock HLS players see it.
 
+// serving is the shard that is to answer a request. A stock player's goes by its ticket, as a phone's does, whichever connection it comes on.
+func (l *link) serving(r *http.Request) *link {
+	rest, isStock := strings.CutPrefix(r.URL.Path, "/hls/")
+	if !isStock || !l.placed() || l.node.Topology().Link(l.id).Shard.Count == 0 {
+		return l
+	}
+	token, _, _ := strings.Cut(rest, "/")
+	pass, err := l.checked.check(l.node.Keys, token, time.Now())
+	if err != nil { // Admit says why
+		return l
+	}
+	return l.shardOf(pass.OnSharedLink().Viewer)
+}
+
 // Admit implements hlsserver.Link.
 func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 	pass, err := l.verify(r.Context(), token)
 	if err == nil {
 		l.endWithTicket(r, pass)
 		s := socketOf(r)
-		if playlists := l.admission.admit(s.caller, s.tcp, pass.Viewer); s.ticketed.Swap(playlists) == nil && strings.HasSuffix(r.URL.Path, ".m4s") {
-			l.admission.redial(playlists)
+		if playlists := s.link.admission.admit(s.caller, s.tcp, pass.Viewer); s.ticketed.Swap(playlists) == nil && strings.HasSuffix(r.URL.Path, ".m4s") {
+			s.link.admission.redial(playlists)
 		}
 		err = (&gate{edge: l.edge, rights: pass.Rights}).admitsStock(r)
 	}
@@ -94,10 +108,14 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d
 }
 
 func (l *link) download(s *socket, id plan.ViewerID, d stock.Download) (rung plan.Rung, err error) {
+	if s.stock != nil && s.stock.link != l { // a proxy's connection carries several viewers' requests
+		s.endStock()
+		s.stock = nil
+	}
 	l.tell(l.arrival(s, id, func(now time.Duration) {
 		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
 			l.closeStock(s)
-			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
+			s.stock = &stockConn{socket: s, link: l, viewer: id, wake: make(chan struct{}, 1)}
 			s.stock.path = l.players.Open(now, l.core, id, s.stock)
 		}
 		s.stock.silent = d.Silent

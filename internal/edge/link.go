@@ -84,6 +84,24 @@ func (e *edge) linkOf(phone netip.Addr) *link {
 	return e.links.unplaced
 }
 
+// anyShard is one of the link's shards, by a connection's port. The allowances for handshakes and pages are each shard's, and one
+// address may bring all of a link's phones.
+func (l *link) anyShard(port uint16) *link {
+	if !l.placed() {
+		return l
+	}
+	return l.shardOf(plan.ViewerID(port))
+}
+
+// shardOf is the one that serves a viewer.
+func (l *link) shardOf(viewer plan.ViewerID) *link {
+	network := l.node.Topology()
+	if id := network.ShardOf(network.Whole(l.id), viewer); id != l.id {
+		return l.link(id)
+	}
+	return l
+}
+
 func (l *link) placed() bool { return l.worker.Load() != nil }
 
 // told is the link's rate in the venue file.

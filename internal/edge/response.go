@@ -27,6 +27,7 @@ var errCutShort = errors.New("the response was cut short")
 // unsent from the moment they are left, so a handler that is stuck is left no more than a socket would be.
 type stockConn struct {
 	socket *socket
+	link   *link // the socket's, or another shard of that
 	viewer plan.ViewerID
 	path   *stock.Conn
 	wake   chan struct{} // holds a token when there may be news for the handler
@@ -82,6 +83,12 @@ func (l *link) closeStock(s *socket) {
 		l.core.Closed(c.path.Path)
 		c.close()
 	}
+}
+
+// endStock is closeStock for a caller that has no lock, and a socket that has a stockConn.
+func (s *socket) endStock() {
+	l := s.stock.link
+	l.tell(func(time.Duration) { l.closeStock(s) })
 }
 
 // respond writes the pieces of so many parts as they come. If it has written nothing, it fails with stock.ErrNoSegment.

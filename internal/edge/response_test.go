@@ -141,7 +141,7 @@ func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 		for pieces, want := range []error{stock.ErrNoSegment, errCutShort} {
 			tcp := &net.TCPConn{}
 			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, link: l, caller: &caller{}}
-			s.stock = &stockConn{socket: s, wake: make(chan struct{}, 1)}
+			s.stock = &stockConn{socket: s, link: l, wake: make(chan struct{}, 1)}
 			s.stock.path = l.players.Open(0, l.core, 1, s.stock)
 			for range pieces {
 				s.stock.send(core.Send{Messages: []proto.Message{&proto.Piece{Slices: 1, Video: []byte{1}}}})

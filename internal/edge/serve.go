@@ -57,8 +57,8 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	crowded := int64(e.mostFiles / 2)
 	byLink := func(w http.ResponseWriter, r *http.Request) {
 		socketOf(r).asked()
-		l := socketOf(r).link
-		if l.node.Topology().HasRadios() && e.linkOf(socketOf(r).from) != l { // a stock player has roamed
+		l, network := socketOf(r).link.serving(r), e.node.Topology()
+		if network.HasRadios() && network.Whole(e.linkOf(socketOf(r).from).id) != network.Whole(l.id) { // a stock player has roamed
 			w.Header().Set("Connection", "close")
 		}
 		if e.open.Load() > crowded && !isKeptOpen(r) { // a browser would keep each of its connections for a minute
@@ -116,7 +116,7 @@ func (e *edge) connChanged(conn net.Conn, state http.ConnState) {
 	e.open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1, http.StateHijacked: -1}[state])
 	s.paid.Store(false) // any answer is over
 	if (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
-		s.link.tell(func(time.Duration) { s.link.closeStock(s) })
+		s.endStock()
 	}
 }
 

@@ -32,11 +32,11 @@ func (l sockets) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		from := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		s := &socket{tcp: conn.(*net.TCPConn), from: from, link: l.edge.linkOf(from), heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		from := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+		s := &socket{tcp: conn.(*net.TCPConn), from: from.Addr(), link: l.edge.linkOf(from.Addr()).anyShard(from.Port()), heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
 		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
 			s.bbr = s.UsesBBR()
-			s.caller = s.link.admission.enter(from, s.tcp)
+			s.caller = s.link.admission.enter(s.from, s.tcp)
 		}
 		if s.caller != nil {
 			l.edge.unasked.Add(1)
