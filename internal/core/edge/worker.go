@@ -30,7 +30,7 @@ type Settings struct {
 
 func (s Settings) of(id plan.LinkID) link.Settings {
 	listed := s.Topology.Link(id)
-	return link.Settings{Kbps: listed.Kbps, Shared: listed.Shared, Edges: len(listed.Edges), Air: listed.Air, Unlocated: listed.Unlocated, BookPercent: s.BookPercent, LiveDelay: s.LiveDelay}
+	return link.Settings{Kbps: listed.Kbps, Shared: listed.Shared, Edges: len(listed.Edges), Air: listed.Air, Unlocated: listed.Unlocated, Shard: listed.Shard.Count > 0, BookPercent: s.BookPercent, LiveDelay: s.LiveDelay}
 }
 
 // Worker has some of an edge's links. It is not safe for concurrent use.

@@ -16,8 +16,9 @@ import (
 // places for over a thousand, and chance makes its crowd differ from the mean by 3%.
 
 const (
-	// ShardKbps is the most that a shard carries by default, which is about half a core's work.
-	ShardKbps plan.Kbps = 1_000_000
+	// By default a link stays whole up to CoreKbps, which is what one core sends: one queue rides out a silent fall of the wire best.
+	// A larger one has shards of at most ShardKbps.
+	CoreKbps, ShardKbps plan.Kbps = 2_000_000, 1_000_000
 	// MaxShards is the most that a link has.
 	MaxShards = 64
 	// MaxSharded is how many links can have several. Each takes a block of IDs, from firstShardID up.
@@ -33,7 +34,10 @@ type Shard struct {
 
 // ShardsFor is how many shards a shared wire has by default.
 func ShardsFor(kbps plan.Kbps) int {
-	return int(min(max(1, (kbps+ShardKbps-1)/ShardKbps), MaxShards))
+	if kbps <= CoreKbps {
+		return 1
+	}
+	return int(min((kbps+ShardKbps-1)/ShardKbps, MaxShards))
 }
 
 // cut replaces each link that has several Senders by its shards, given the links in order. The first keeps the link's ID. The others' follow from

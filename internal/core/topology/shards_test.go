@@ -13,7 +13,7 @@ func wire(id plan.LinkID, kbps plan.Kbps) Link {
 
 func TestShardsHaveIDsOfTheirOwnAndAddUpToTheirLink(t *testing.T) {
 	// The second would take the first's block, the third lies in the fourth's, and the last is whole.
-	listed := []Link{wire(7, 24_000_001), wire(7+plan.LinkID(MaxSharded), 2_400_000), wire(firstShardID+MaxShards+5, 400_000_000), wire(1, 3_000_000), wire(2, ShardKbps)}
+	listed := []Link{wire(7, 24_000_001), wire(7+plan.LinkID(MaxSharded), 2_400_000), wire(firstShardID+MaxShards+5, 400_000_000), wire(1, 3_000_000), wire(2, CoreKbps)}
 	venue, seen := New(listed...), map[plan.LinkID]bool{}
 	for _, l := range listed {
 		var sum plan.Kbps
@@ -35,9 +35,9 @@ func TestShardsHaveIDsOfTheirOwnAndAddUpToTheirLink(t *testing.T) {
 func TestALinkStaysWholeOnceTheShardsIDsHaveRunOut(t *testing.T) {
 	var listed []Link
 	for id := range plan.LinkID(MaxSharded + 1) {
-		listed = append(listed, wire(id, 2*ShardKbps))
+		listed = append(listed, wire(id, 3*ShardKbps))
 	}
-	if venue, last := New(listed...), plan.LinkID(MaxSharded); len(venue.Links()) != 2*MaxSharded+1 || venue.Link(last).Kbps != 2*ShardKbps || venue.ShardOf(last, 5) != last {
+	if venue, last := New(listed...), plan.LinkID(MaxSharded); len(venue.Links()) != 3*MaxSharded+1 || venue.Link(last).Kbps != 3*ShardKbps || venue.ShardOf(last, 5) != last {
 		t.Errorf("there are %d links, and the last is %+v", len(venue.Links()), venue.Link(last))
 	}
 }

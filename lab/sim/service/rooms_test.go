@@ -40,3 +40,22 @@ func TestFansOfALostRoomWaitUnderASecond(t *testing.T) {
 		t.Error("that is too long")
 	}
 }
+
+// Left to themselves, the senders each find more than their part, and keep the wire jammed for as long as it is slow.
+func TestSeveralSendersSettleOnAWireThatSlowsSilently(t *testing.T) {
+	t.Parallel()
+	const fans = 240
+	var steadyStalls float64
+	for seed := range uint64(3) {
+		dice, h := rand.New(rand.NewPCG(seed, 0)), newHall(48, scenario.Link{ID: "cellular", Kbps: fans * 3400, DelayMs: 20, JitterMs: 10, Senders: 4})
+		h.Edges = 4
+		for range fans {
+			h.seat(scenario.Paths{"cellular": plan.Kbps(6000 + dice.IntN(20_000))}, 1)
+		}
+		h.add(scenario.Event{AtS: 18, Do: scenario.Rate, Node: "cellular", Kbps: fans * 1370, Silent: true})
+		steadyStalls += h.play(t, seed).Measures["long_stalls_steady"]
+	}
+	if steadyStalls > 0 {
+		t.Errorf("%v stalls of over a second came more than 10 s after the fall", steadyStalls)
+	}
+}

@@ -137,6 +137,7 @@ func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *t
 	senders := p.Next(now, input)
 	estimates := in.Place(now, senders, func(e plan.EdgeID) bool { return p.health[e] != nil && p.health[e].fitness == impaired })
 	statuses := in.Statuses(now)
+	bookAlike(venue, statuses)
 	in.SeatGuests(now, input.Reports, statuses, estimates)
 	in.Notify(now, estimates)
 	return Problem{input.Reports, statuses, senders, estimates, input.Dealt, in.CensusGap()}

@@ -21,11 +21,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Settings are from the venue file. Kbps is the rate that the wire is said to carry, and Air and Unlocated are as in package topology.
+// Settings are from the venue file. Kbps is the rate that the wire is said to carry, and Air, Unlocated and Shard are as in package topology.
 type Settings struct {
 	Kbps        plan.Kbps
 	Air         plan.Air
 	Unlocated   bool
+	Shard       bool
 	BookPercent int
 }
 
@@ -87,7 +88,7 @@ func New(now time.Duration, settings Settings) *Estimator {
 // Set changes the settings. A new rate or airtime voids what has been measured of that.
 func (e *Estimator) Set(now time.Duration, settings Settings) {
 	was := e.Settings
-	e.Settings = settings
+	e.Settings, e.wire.Contended = settings, settings.Shard
 	if e.wire.Tell(settings.Kbps); settings.Air == was.Air {
 		return
 	}

@@ -151,6 +151,10 @@ func (w *Wire) try(now time.Duration, kbps, earlier plan.Kbps, before spell) {
 	w.rate = max(1, w.rate)
 	w.recent = min(w.recent, kbps.Bytes(measureTime/2)) // what arrived before a deep fall would seem to outrun the trial
 	w.trial = trial{kbps: kbps, earlier: earlier, before: before, from: now + w.drain() + w.flight.roundTrip()}
+	if w.Contended { // the others would fill the room that a trial makes, and several that look for more in long steps would keep the wire full
+		w.wholeAt = now - 8*holdTime
+		w.convict(now)
+	}
 }
 
 // observe takes in a tick of a trial, and ends that when it has seen enough.

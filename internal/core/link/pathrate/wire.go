@@ -30,6 +30,9 @@ const AckCost = headerBytes
 // that share would pass for the path's rate. So once a wire has been found slow, the link writes a little under what it carries. Every few
 // seconds it writes more, to see whether more arrives.
 type Wire struct {
+	// Contended says that other senders have parts of the same wire.
+	Contended bool
+
 	ticks Ticks
 	capacity
 	// pace is what the link was told, and rate what it writes at. That is raised at raiseAt.
