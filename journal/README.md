@@ -34,6 +34,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
 - [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
 - [A drained link as the last resort](drained-links.md): places are given out first, and fans are moved afterwards.
+- [Rooms](rooms.md): where the seconds went when half the edges fell silent, and what each cure gained.
+- [Shards](shards.md): several senders on a large link, their check of promise 1, and a wire that slows under them.
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.
@@ -146,7 +148,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind. (Its phones' ports on many machines are [replaced](drill-many-machines.md).)
 - [Edges and radios in the drill](drill-edges-and-radios.md): a wire that edges share, packets that wait for airtime, radios taken for wires, and every full-size run.
 - [No hooks for the lab](lab-hooks.md): corrupting, taping and killing are done from outside the product.
-- [Edges and radios on many machines](drill-many-machines.md): one emulated network over tunnels, each link on one machine, and how it compares with one machine.
+- [Edges and radios on many machines](drill-many-machines.md): one emulated network over tunnels, each link on one machine, and how it compares with one machine. (A large link is now [one wire for each shard](shards.md#in-the-drill), and rooms are played.)
 - [Delay, jitter and loss](drill-delay.md): a real round trip on a kernel without netem, and what it costs a full hall. (Its loss and its cores set aside are replaced by the next entry.)
 - [A drill that measures Kestrel](drill-instrument.md): a crowd that ticks, a clock for each path, loss that cuts few trains, and what a full hall still costs.
 - [One clock, and power cuts](drill-clocks.md): uptime in place of dates, and what a machine loses with its power.
