@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
@@ -34,7 +35,7 @@ func TestFansBehindOneAddressUseAllOfALinksShards(t *testing.T) {
 		want, _ := e.locate(from, trust.ViewerOf(strconv.Itoa(fan)))
 		for port := range uint16(4) {
 			in := e.linkOf(from).anyShard(40_000 + port + 4*uint16(fan))
-			by := in.serving(httptest.NewRequest("GET", "/hls/"+shown+"/main/index.m3u8", nil))
+			by := in.serving(httptest.NewRequest(http.MethodGet, "/hls/"+shown+"/main/index.m3u8", nil))
 			if entered[in.id], served[by.id] = true, true; by.id != want.Radio {
 				t.Fatalf("fan %d's player is served by shard %d, and its phone by %d", fan, by.id, want.Radio)
 			}
