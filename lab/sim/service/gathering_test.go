@@ -46,10 +46,15 @@ func TestNoGatheringStallsAWatcher(t *testing.T) {
 	if knownbug.Fails(t, "N-link-5", "steady waits") {
 		return
 	}
-	for seed := uint64(10); seed < 240 && !t.Failed(); seed++ { // about one in forty shows it
-		if waits := gathering(seed).play(t, 1).Measures["long_stalls_steady"]; waits > 0 {
-			t.Errorf("evening %d had %v steady waits", seed, waits)
-		}
+	for seed := uint64(10); seed < 240; seed++ { // under one in a hundred shows it
+		t.Run(fmt.Sprint(seed), func(evening *testing.T) {
+			if evening.Parallel(); t.Failed() {
+				return
+			}
+			if waits := gathering(seed).play(evening, 1).Measures["long_stalls_steady"]; waits > 0 {
+				evening.Errorf("it had %v steady waits", waits)
+			}
+		})
 	}
 }
 
