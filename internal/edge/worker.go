@@ -133,6 +133,9 @@ func (w *worker) run(ctx context.Context) {
 			slots = w.tick()
 			took := w.now() - began
 			w.core.Governor.Took(took)
+			if w.core.Governor.Crawling() { // as many as would fill its ticks would keep it from reading its plans
+				ticked = began - core.TickEvery
+			}
 			w.handshakes.allow(began - ticked)
 			ticked = began
 			w.thrifty.Store(w.core.Governor.Thrifty())
