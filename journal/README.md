@@ -95,7 +95,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
-- [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
+- [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link then shed. Its governor is replaced by the next entry.
+- [Giving way by slack](slack-loop.md): where a starved edge's time went, and how half of it now keeps the hall playing.
 - [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports (replaced by the seal alone).

@@ -1,5 +1,7 @@
 # Why a few seconds of overload became long stalls
 
+**The governor that this describes has been [replaced](slack-loop.md).** `4d2d7e78` holds it.
+
 **The problem.** The thin stadium failed three times, each time around a few emulating machines. We had blamed their tunnels' queues.
 
 We put two thin links on each machine of one core, and watched. The wait was 47 s. Hardly a packet was lost, and a probe's round trips

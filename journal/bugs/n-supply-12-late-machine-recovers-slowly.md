@@ -36,3 +36,7 @@ That was not measured on real shared cores, which the simulation does not model.
 An independent review found the mended test as strict as before, but its link has no phones. In a model with phones that climb six rungs, overloads 10 or 12 s after the wire is offered still take 7.5, 19.5 and 67.5 s, and 16 s is enough.
 It found no mend: such an overload comes at the same load each time, just as one that the try has caused.
 In that model the fix has a cost. A full core that only a heavy picture every 20 s tips over is overloaded 14 times in five minutes, not 6. With phones that climb only every 6 s it is up to 25 times, not 6.
+
+## Mended
+
+A link now [gives up rungs by its slack](../slack-loop.md), and waits before no try. `TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` holds it.
