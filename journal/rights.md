@@ -25,6 +25,7 @@ The ended take is hidden as a held replay is, and not withdrawn. An edge gives a
 A majority's disks are not enough: an origin that is cut off with the encoder and some fans would play on. A lease would stop all live video whenever the controllers are down. To wait for every origin confirms nothing with one server dead.
 
 But that origin's video comes from the encoder. So origins hand their marks to the encoder, and it brings them to all others. A blackout is confirmed when a majority has it and either every origin has answered, or the encoder has brought it back.
+A standby in another room could feed the other origin just as well, so it must bring it back too. It sends no video, and carries marks with its questions.
 
 Three evenings had 24 blackouts of one camera, each with 45 phones, a stock player that guessed names, and a cut across it afterwards. A random fault came before each and another during it: a server killed or wiped, an origin or an edge paused, a partition, both origins or the encoder restarted.
 The evenings ran side by side on three cores, with the tests' own encoder.

@@ -16,7 +16,7 @@ import (
 )
 
 // A blackout acts at each origin that hears of it. It is confirmed once it can neither be lost nor be missed: a majority of the controllers
-// have saved it, and every origin has answered, or else the camera's encoder has shown that it tells those which have not.
+// have saved it, and every origin has answered, or else each encoder of the camera has shown that it tells those which have not.
 
 // carryTime is how long an encoder may take to show that. It is refused at its next part, and declares again at its next key frame.
 const carryTime = 2 * plan.SegmentTime
@@ -43,7 +43,7 @@ type OriginBlackouts struct {
 	Logged bool `json:"logged,omitempty"`
 }
 
-// StandingBlackout has the fields of a catalog.Blackout.
+// StandingBlackout is a catalog.Blackout. It is Carried once the encoder has brought it, and so has any standby in the venue file.
 type StandingBlackout struct {
 	FullName string `json:"full_name"`
 	Logged   bool   `json:"logged"`
@@ -150,7 +150,7 @@ func (c *Client) mergeBlackouts(answers []said[OriginBlackouts]) Blackouts {
 		if absent := c.Absent(obeying[name]); !merged[name].Logged {
 			why = notLogged
 		} else if len(absent) > 0 && !merged[name].Carried && id.Feed != media.AllCameras {
-			why = fmt.Sprintf("neither %s nor the encoder of %s has answered, and fans who are cut off with both may still see it", strings.Join(absent, " and "), id.Feed)
+			why = fmt.Sprintf("neither %s nor every encoder of %s has answered, and fans who are cut off with both may still see it", strings.Join(absent, " and "), id.Feed)
 		}
 		if n := len(all); n == 0 || all[n-1].Camera != id.Feed {
 			all = append(all, Blackout{Camera: id.Feed, Since: id.Take.OrderedAt(), Unconfirmed: why})

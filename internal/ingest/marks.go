@@ -41,6 +41,7 @@ func ParseMarks(camera, text string) (marks []media.Take) {
 type marks struct {
 	mu       sync.Mutex
 	byCamera map[string][]media.Take // the last to be ordered last
+	carrier  media.Take              // tells this client from a camera's other encoder
 }
 
 func (m *marks) hear(header string) {
@@ -51,7 +52,7 @@ func (m *marks) hear(header string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byCamera == nil {
-		m.byCamera = map[string][]media.Take{}
+		m.byCamera, m.carrier = map[string][]media.Take{}, NewTake()
 	}
 	all := slices.Concat(m.byCamera[camera], ParseMarks(camera, header))
 	slices.SortFunc(all, func(a, b media.Take) int { return cmp.Or(cmp.Compare(a.OrderedAt(), b.OrderedAt()), cmp.Compare(a, b)) })
@@ -59,12 +60,12 @@ func (m *marks) hear(header string) {
 	m.byCamera[camera] = all[max(0, len(all)-mostMarks):]
 }
 
-// query goes on the end of a declaration's.
+// query goes on the end of another.
 func (m *marks) query(camera string) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.byCamera[camera]) == 0 {
 		return ""
 	}
-	return "&blackouts=" + FormatMarks(camera, m.byCamera[camera])
+	return "&carrier=" + m.carrier.String() + "&blackouts=" + FormatMarks(camera, m.byCamera[camera])
 }

@@ -23,10 +23,11 @@ type Air struct {
 
 // Air asks the origins, and goes by the one with the newest video. standsBy tells them that this encoder is ready to take over.
 func (c *Client) Air(ctx context.Context, feed string, standsBy bool) (Air, error) {
-	path := feedURL(feed)
+	path := feedURL(feed) + "?"
 	if standsBy {
-		path += "?standby"
+		path += "standby"
 	}
+	path += c.marks.query(feed)
 	all, err := askFor(ctx, c, patience[Status]{limit: airTime, linger: glance}, func(ctx context.Context, o venue.Origin) (s Status, err error) {
 		err = c.callJSON(ctx, o, http.MethodGet, path, nil, &s)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusGone) {

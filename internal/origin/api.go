@@ -28,7 +28,7 @@ import (
 // call answers with a status and a value for JSON, or with an error.
 type call func(r *http.Request) (status int, value any, err error)
 
-const declaring = "PUT /v1/feeds/{feed}"
+const declaring, asking = "PUT /v1/feeds/{feed}", "GET /v1/feeds/{feed}"
 
 func (o *origin) handler() http.Handler {
 	// Controllers call on behalf of the operators who are signed in to their console.
@@ -44,7 +44,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/tracks/{track}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/unfinished", trust.Only(o.answer(open, o.serveUnfinished), trust.Origin))
 	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.forVenue(o.serveList)), anyone...))
-	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle(asking, trust.Only(o.answer(informed, o.serveStatus), anyone...))
 	mux.Handle("GET /v1/room", trust.Only(o.answer(informed, o.serveRoom), anyone...))
 	mux.Handle("GET /v1/ready", trust.Only(o.answer(informed, o.serveReady), operators...))
 	mux.Handle("GET /v1/contacts", trust.Only(o.answer(informed, o.serveContacts), operators...))
@@ -111,6 +111,7 @@ func (o *origin) answer(state func(*catalog.Catalog) bool, c call) http.HandlerF
 			http.Error(w, "the origin is catching up", http.StatusServiceUnavailable)
 			return
 		}
+		o.takeMarks(r)
 		status, value, err := c(r)
 		if o.passMarks(w, r, err); err != nil {
 			o.refused.Inc()

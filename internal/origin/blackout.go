@@ -18,7 +18,9 @@ func (o *origin) blackouts() ingest.OriginBlackouts {
 	o.look(func(time.Time) {
 		standing, lifted := o.catalog.Blackouts()
 		for _, b := range standing {
-			all.Standing = append(all.Standing, ingest.StandingBlackout{FullName: b.ID.String(), Logged: b.Logged, Carried: b.Carried})
+			camera, _ := o.node.Venue().Feed(b.Feed)
+			encoders := 1 + min(1, len(camera.StandbySources))
+			all.Standing = append(all.Standing, ingest.StandingBlackout{FullName: b.String(), Logged: b.Logged, Carried: b.Carriers >= encoders})
 		}
 		for _, id := range lifted {
 			all.Lifted = append(all.Lifted, id.String())
@@ -67,9 +69,20 @@ func (o *origin) confirmMarks(r *http.Request, marks []media.ID) ingest.OriginBl
 	return answer
 }
 
-// passMarks gives an encoder its camera's newest marks, with each declaration and with the refusal that ends a take.
+// takeMarks hears those that an encoder brings with a declaration, or with its question as to who has the camera.
+func (o *origin) takeMarks(r *http.Request) {
+	if r.Pattern != declaring && r.Pattern != asking {
+		return
+	}
+	camera, query := media.ParseID(r.PathValue("feed")).Feed, r.URL.Query()
+	if marks := ingest.ParseMarks(camera, query.Get("blackouts")); len(marks) > 0 && plan.ValidName(camera) {
+		o.look(func(now time.Time) { o.catalog.Carried(now, camera, query.Get("carrier"), marks...) })
+	}
+}
+
+// passMarks gives an encoder its camera's newest marks, with the answers to those and with the refusal that ends a take.
 func (o *origin) passMarks(w http.ResponseWriter, r *http.Request, err error) {
-	if r.Pattern != declaring && (err == nil || httpStatus(err) != http.StatusGone) {
+	if r.Pattern != declaring && r.Pattern != asking && (err == nil || httpStatus(err) != http.StatusGone) {
 		return
 	}
 	camera := media.ParseID(r.PathValue("feed")).Feed

@@ -71,10 +71,7 @@ func isSmallJPEG(picture []byte) bool {
 }
 
 // encoderRun is what the query of a live declaration says of the encoder.
-type encoderRun struct {
-	after, place, ageMs uint64
-	marks               string
-}
+type encoderRun struct{ after, place, ageMs uint64 }
 
 func runOf(query url.Values) (run encoderRun, err error) {
 	for name, value := range map[string]*uint64{"after": &run.after, "place": &run.place, "age_ms": &run.ageMs} {
@@ -85,7 +82,6 @@ func runOf(query url.Values) (run encoderRun, err error) {
 	if run.after > uint64(media.MaxTake) || run.ageMs > math.MaxInt32 {
 		return run, ingest.Refuse(http.StatusBadRequest, "after must be what an origin has answered, and age_ms under 2^31")
 	}
-	run.marks = query.Get("blackouts")
 	return run, nil
 }
 
@@ -99,9 +95,6 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, run en
 		return err
 	}
 	o.update(func(now time.Time) {
-		if d.Kind == media.Live {
-			o.catalog.Carried(now, d.Feed, ingest.ParseMarks(d.Feed, run.marks)...)
-		}
 		switch {
 		case d.Kind == media.Live && f.Stamp == 0:
 			err = o.catalog.Begin(now, d, run.place, time.Duration(run.ageMs)*time.Millisecond)

@@ -206,7 +206,7 @@ func (s *screens) drains(t *testing.T) {
 // regainsItsController restarts and then pauses c0, which the console asks whenever it runs, while another leads.
 func (s *screens) regainsItsController(t *testing.T) {
 	rig.Must(t, s.Kill("c0"))
-	s.console.await(t, `/^c[12] leads.*c0 unwell/.test(verdict.innerText)`)
+	s.console.await(t, `/^c[12] leads/.test(lead.innerText) && /c0 unwell/.test(verdict.innerText)`)
 	s.console.do(t, "eval", `spy.said = {}, new MutationObserver(() => spy.said[verdict.innerText] ??= new Date().toISOString() + nodes.innerText)
 		.observe(verdict, { childList: true })`)
 	rig.Must(t, s.Start("c0"))

@@ -62,9 +62,12 @@ func (c *Catalog) Lift(now time.Time, blackouts ...media.ID) (marks []media.ID) 
 }
 
 // Carried takes in marks that an encoder has had from any origin. So one that hears only the encoder obeys a blackout too.
-func (c *Catalog) Carried(now time.Time, camera string, marks ...media.Take) {
+func (c *Catalog) Carried(now time.Time, camera, encoder string, marks ...media.Take) {
+	const mostCarriers = 2 // a main encoder and its standby
 	for _, mark := range marks {
-		c.learnMark(now, camera, mark).carried = true
+		if t := c.learnMark(now, camera, mark); len(t.carriers) < mostCarriers && !slices.Contains(t.carriers, encoder) {
+			t.carriers = append(t.carriers, encoder)
+		}
 	}
 }
 
@@ -177,8 +180,8 @@ type Blackout struct {
 	media.ID
 	// Logged says that a majority of the controllers have saved it.
 	Logged bool
-	// Carried says that an encoder has brought it here, and so brings it to every origin that it feeds.
-	Carried bool
+	// Carriers counts the encoders that have brought it here, and so bring it to every origin that they reach.
+	Carriers int
 }
 
 // liftsListed is how many of each camera's newest lifts are listed, for a caller that also asks an origin which has missed them.
@@ -190,7 +193,7 @@ func (c *Catalog) Blackouts() (standing []Blackout, lifted []media.ID) {
 		marks := media.Marks(c.feeds[camera])
 		for _, number := range media.Standing(marks) {
 			id := media.ID{Feed: camera, Take: number}
-			standing = append(standing, Blackout{id, c.Confirmed([]media.ID{id}), c.find(id).carried})
+			standing = append(standing, Blackout{id, c.Confirmed([]media.ID{id}), len(c.find(id).carriers)})
 		}
 		lifts := slices.DeleteFunc(slices.Sorted(slices.Values(marks)), media.Take.IsBlackout)
 		for _, lift := range lifts[max(0, len(lifts)-liftsListed):] {

@@ -152,7 +152,7 @@ type take struct {
 	stated    stated
 	// madeHere says that this life has made the replay, and claimLogged that the log has its claim.
 	madeHere, claimLogged bool
-	carried               bool // it is a mark that an encoder has brought
+	carriers              []string // the encoders that have brought a mark
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
