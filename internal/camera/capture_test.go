@@ -285,3 +285,27 @@ func servesPromptly(t *testing.T) (string, func() time.Time) {
 	t.Cleanup(server.Close)
 	return server.URL, func() time.Time { return <-called }
 }
+
+//suite:test takes=15s
+func TestACameraThatIsPassedThroughIsTimedAsWell(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		camera timedCamera
+		how    string
+	}{
+		"SEI by SRT":        {camera: pushesSEI("srt://0.0.0.0:PORT", "-f mpegts srt://127.0.0.1:PORT?passphrase=KEY", 0)},
+		"reports":           {camera: pushesReports("")},
+		"PROGRAM-DATE-TIME": {camera: servesPlaylist("m3u8")},
+		"by arrival":        {servesPromptly, venue.ByArrival},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got, _, began := timeCamera(t, venue.Feed{PassthroughKbps: oneRung, CaptureTime: c.how, SourceKind: venue.LiveSource}, c.camera)
+			for _, d := range got.Dates {
+				if off := d.Filmed.Sub(media.InstantOf(began)); d.Stated != (c.how == "") || (off-off.Round(2*time.Second)).Abs() > mostError || off < -time.Second {
+					t.Errorf("it began at %d, and has the capture times %+v", began.UnixMilli(), got.Dates)
+				}
+			}
+		})
+	}
+}

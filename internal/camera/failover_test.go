@@ -42,7 +42,7 @@ func TestAPassedLadderPlaysOnAndIsCutWholeWithItsAngleWhenItsEncoderDies(t *test
 		defer mu.Unlock()
 		played = append(played, *p)
 	}}).Watch("main")
-	h.wantPlays("main", 4, 0)
+	h.wantPlays("main", 3, 0)
 	operator := h.Client(node.OperatorFolder)
 	rig.Eventually(t, func() error {
 		calibrated := func(s ingest.Status) bool { return s.Name == "main" && s.Standby && s.Seqs[len(s.Seqs)-1] > first+5 }

@@ -142,6 +142,7 @@ func (m movie) wantPicturesOf(t *testing.T, file string, track int) {
 	}
 }
 
+//suite:test takes=15s
 func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 	file, ntsc := ladderFile(t, "30"), ladderFile(t, "30000/1001")
 	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(fileOf(t, "m3u8", "-i "+file+" -map 0 -c copy -hls_playlist_type vod")))))

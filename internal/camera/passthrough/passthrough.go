@@ -331,7 +331,7 @@ func (c *Cutter) describe(frames []Frame) (part Part, hasSides bool) {
 	into := c.period * time.Duration(c.index) / media.Parts
 	part = Part{
 		Inits: make([][]byte, len(c.rungs)), Samples: make([][]*fmp4.Sample, len(c.rungs)), Period: c.period, SideStamp: origin.PTS + into,
-		Stated: first.Stated, By: last.Arrived.Add(origin.DTS - origin.PTS - last.Lag), Unsure: last.Unsure,
+		Stated: first.Stated, By: last.Arrived.Add(c.lead.step + origin.DTS - origin.PTS - last.Lag), Unsure: last.Unsure,
 	}
 	if !part.Stated.Filmed.IsZero() {
 		part.Stated.Filmed = part.Stated.Filmed.Add(tracks.Since(first.PTS, origin.PTS+into))
