@@ -56,7 +56,7 @@ func (h hall) background(run func(context.Context) error) {
 }
 
 func (h hall) film(source string) {
-	encoder := h.Client(node.EncoderFolder)
+	encoder := h.ClientOf(h.Venue, node.EncoderFolder)
 	key := h.Keys(node.EncoderFolder).CameraKey
 	h.background(func(ctx context.Context) error {
 		return camera.Run(ctx, encoder, h.Venue, venue.Feed{Name: feed.Name, Source: source}, key, new(node.Loop))
@@ -236,7 +236,7 @@ func TestAFileLoopsAndAReplayOfItStartsAtZero(t *testing.T) {
 func TestAnEncodedClipLoopsWithoutASeam(t *testing.T) {
 	h, dir := newHall(t), t.TempDir()
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, h.Venue.Ladder, dir))
-	encoder := h.Client(node.EncoderFolder)
+	encoder := h.ClientOf(h.Venue, node.EncoderFolder)
 	h.background(func(ctx context.Context) error { return camera.Loop(ctx, encoder, feed, dir, time.Now()) })
 	h.wantPlays("main", 4, 0)
 	h.wantSwitchable("main", 4)

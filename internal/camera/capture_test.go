@@ -87,7 +87,7 @@ func timeCamera(t *testing.T, feed venue.Feed, camera timedCamera) (got ingest.C
 	r := rig.New(t, 1, func(v *venue.Venue) { v.Ladder = oneRung })
 	r.StartOrigins()
 	source, start := camera(t)
-	encoder, operator := r.Client(node.EncoderFolder), r.Client(node.OperatorFolder)
+	encoder, operator := r.ClientOf(r.Venue, node.EncoderFolder), r.Client(node.OperatorFolder)
 	feed.Name, feed.Source, feed.Preset = "main", source, "ultrafast"
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

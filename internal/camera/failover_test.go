@@ -24,7 +24,7 @@ func TestAPassedLadderPlaysOnAndIsCutWholeWithItsAngleWhenItsEncoderDies(t *test
 	run(t, nil, "ffmpeg -f lavfi -i testsrc2=416x234:30 -f lavfi -i sine -filter_complex split[a][b];[a]scale=256:144[s] -map [s] -map [b] -map 1 -t 60"+
 		" -c:v libx264 -preset ultrafast -g 60 -b:v:0 110k -b:v:1 250k -c:a aac "+file)
 	start := func(ctx context.Context, name string, standby bool, standbySources ...string) {
-		encoder := h.Client(node.EncoderFolder)
+		encoder := h.ClientOf(h.Venue, node.EncoderFolder)
 		h.background(func(context.Context) error {
 			return camera.RunAs(ctx, encoder, h.Venue, venue.Feed{Name: name, Source: file, PassthroughKbps: h.Venue.Ladder, StandbySources: standbySources}, standby)
 		})

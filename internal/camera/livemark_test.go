@@ -46,7 +46,7 @@ func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	feed := venue.Feed{Name: "main", Source: server.URL + "/live.m3u8", Preset: "ultrafast"}
 	mark := liveMarkOf(filepath.Join(t.TempDir(), node.DataFolder), feed.Source)
 	encodeUntil := func(what string, done func() bool) {
-		client := r.Client(node.EncoderFolder)
+		client := r.ClientOf(r.Venue, node.EncoderFolder)
 		defer startFeed(t.Context(), feed, func(ctx context.Context, f venue.Feed) error {
 			return run(ctx, client, r.Venue, f, func() string { return testKey }, new(node.Loop), mark, nil, false)
 		}, func(err error) { t.Error(err) }).stop()

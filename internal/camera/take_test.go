@@ -21,7 +21,7 @@ func onePart() *footage {
 // A reload starts a feed again, with the same client and the same headers.
 func TestEachSenderHasATakeOfItsOwn(t *testing.T) {
 	r := publishing(t)
-	client, last := r.Client(node.EncoderFolder), ""
+	client, last := r.ClientOf(r.Venue, node.EncoderFolder), ""
 	for range 2 {
 		s := startSender(t.Context(), client, ingest.Feed{Name: "main"})
 		for range media.Parts {
@@ -42,11 +42,11 @@ func TestEachSenderHasATakeOfItsOwn(t *testing.T) {
 
 func TestANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) {
 	r := publishing(t)
-	old, operator := r.Client(node.EncoderFolder), r.Client(node.OperatorFolder)
+	old, operator := r.ClientOf(r.Venue, node.EncoderFolder), r.Client(node.OperatorFolder)
 	rig.Must(t, old.Put(t.Context(), ingest.Feed{Name: "main"}, 0, [][]byte{{1}}))
 	_, err := operator.Withdraw(t.Context(), "main")
 	rig.Must(t, err)
-	s := startSender(t.Context(), r.Client(node.EncoderFolder), ingest.Feed{Name: "main"})
+	s := startSender(t.Context(), r.ClientOf(r.Venue, node.EncoderFolder), ingest.Feed{Name: "main"})
 	for range media.Parts {
 		rig.Must(t, s.send(onePart(), time.Now().Add(time.Second)))
 	}
