@@ -59,6 +59,16 @@ func fitsChecksum(text []byte) bool {
 // LoadSource reads the file that an operator has written. Besides Validate's mistakes, it lists those that would keep
 // some node from starting, or a camera off the air.
 func LoadSource(path string) (v *Venue, text []byte, err error) {
+	return loadSource(path, func(v *Venue) error { return errors.Join(v.Validate(), v.checkRuns()) })
+}
+
+// LoadDraft is LoadSource for a file that is still being written. Each value must be readable, but they need not make a venue.
+func LoadDraft(path string) (*Venue, error) {
+	v, _, err := loadSource(path, func(*Venue) error { return nil })
+	return v, err
+}
+
+func loadSource(path string, check func(*Venue) error) (v *Venue, text []byte, err error) {
 	if text, err = os.ReadFile(path); err != nil {
 		return nil, nil, err
 	}
@@ -67,7 +77,7 @@ func LoadSource(path string) (v *Venue, text []byte, err error) {
 	}
 	v, r, err := read(text)
 	if err == nil {
-		err = errors.Join(errors.Join(r.mistakes...), errors.Join(r.doubts...), v.Validate(), v.checkRuns(), checkOneDocument(text))
+		err = errors.Join(errors.Join(r.mistakes...), errors.Join(r.doubts...), check(v), checkOneDocument(text))
 	}
 	if err != nil {
 		return nil, nil, inFile(path, err)

@@ -1,0 +1,3 @@
+package aplist_test
+
+//suite:package quick virtual no-race
