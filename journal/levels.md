@@ -68,3 +68,5 @@ The aim is 50 ms at p99 for 400,000. **The median meets it, and the p99 does not
 - **The night's report is what breaks next.** With 400,000 fans' tallies the leader has 2.3 GB, and reading its ledger takes 5 s. Metrics no longer wait for that. But each controller still encodes its whole ledger for each other every 15 s, which was not run at that size. It has to be cut by viewer, and exchanged as changes.
 - **The status** copies every viewer, in runs that hold the lock for a millisecond. With three controllers on four cores, some calls of `/metrics` failed.
 - **The locator.** A restarted edge now takes the table from one other edge, where it took it from all. The others still each take the restarted edge's.
+- **A cold plan** takes 7 to 13 ms for 100,000 on radios and 9 to 17 for 400,000, counting the slowest edge's two steps and the leader's. It took 26 and 68 ms on four cores. Loading a radio's stations side by side gave a third of that: 14 ms became 9.
+  On wires nothing has changed: 100,000 take 95 to 215 ms on a busy machine, against an aim of 100. The same trick in the search gained 4%, and was left out.
