@@ -63,3 +63,9 @@ A cut waits by the cameras' time, since its caller's clock may be wrong. The fir
 A download was at first of the highest rung that every segment had, and one cut across a blackout came out at 360p. Its last segment had lost the higher rungs when its take was refused. Those are now taken, and a switchable take changes rung for that segment alone.
 
 A watched file's replay is named by its digest, so "once" is the origins' rule on names. A list of published files on the watcher's disk would be lost with that machine. A quiet time alone cannot tell a paused writer of MPEG-TS from a finished one, so the kernel is asked too.
+
+## A camera with a standby, after a lift
+
+Tried last, with two real encoders that pass a file through (three blackouts, no leak). Each mark ends the take, so both encoders find the camera silent and
+take it, and the seqs that they had kept were refused as too old: fans saw five takes in the 11 s after a lift. `Air.Marked` leaves those seqs out, and it is
+now two or three. What is left is the seq that is being filmed at the mark. To be rid of that, `turns` should not count a mark's gap as the other's silence.

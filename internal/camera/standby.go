@@ -120,20 +120,23 @@ func (t *turns) watch(ctx context.Context) {
 		}
 		if why != "" {
 			t.log.Info("this encoder takes the feed", "why", why, "standby", t.standby)
-			t.takeOver(ctx)
+			t.takeOver(ctx, air.Marked)
 			changed = time.Now()
 		}
 	}
 }
 
-func (t *turns) takeOver(ctx context.Context) {
+// takeOver begins a take with what has been kept, but for what may have been filmed before some time.
+func (t *turns) takeOver(ctx context.Context, since time.Time) {
 	t.stop(0)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	ctx, t.end = context.WithCancel(ctx)
 	t.out = t.begin(ctx)
 	for _, p := range t.kept {
-		t.out.Post(p)
+		if !p.Feed.Began.Before(since) {
+			t.out.Post(p)
+		}
 	}
 }
 

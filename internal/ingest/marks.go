@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
@@ -41,6 +42,7 @@ func ParseMarks(camera, text string) (marks []media.Take) {
 type marks struct {
 	mu       sync.Mutex
 	byCamera map[string][]media.Take // the last to be ordered last
+	heardAt  map[string]time.Time    // when a camera's last new one came
 	carrier  media.Take              // tells this client from a camera's other encoder
 }
 
@@ -52,12 +54,20 @@ func (m *marks) hear(header string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byCamera == nil {
-		m.byCamera, m.carrier = map[string][]media.Take{}, NewTake()
+		m.byCamera, m.heardAt, m.carrier = map[string][]media.Take{}, map[string]time.Time{}, NewTake()
 	}
 	all := slices.Concat(m.byCamera[camera], ParseMarks(camera, header))
 	slices.SortFunc(all, func(a, b media.Take) int { return cmp.Or(cmp.Compare(a.OrderedAt(), b.OrderedAt()), cmp.Compare(a, b)) })
 	all = slices.Compact(all)
-	m.byCamera[camera] = all[max(0, len(all)-mostMarks):]
+	if all = all[max(0, len(all)-mostMarks):]; !slices.Equal(all, m.byCamera[camera]) {
+		m.byCamera[camera], m.heardAt[camera] = all, time.Now()
+	}
+}
+
+func (m *marks) newest(camera string) time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.heardAt[camera]
 }
 
 // query goes on the end of another.

@@ -19,6 +19,8 @@ type Air struct {
 	// Mine says that fans get the take that this client sends. Silence is for how long they have had nothing new.
 	Mine    bool
 	Silence time.Duration
+	// Marked is when this client last heard of a blackout or a lift. The origins would refuse a take with older pictures.
+	Marked time.Time
 }
 
 // Air asks the origins, and goes by the one with the newest video. standsBy tells them that this encoder is ready to take over.
@@ -41,5 +43,5 @@ func (c *Client) Air(ctx context.Context, feed string, standsBy bool) (Air, erro
 	newest := slices.MinFunc(all, BySilence)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Air{newest.LastOnAir != 0, newest.FullName == c.runs[feed].id.String(), time.Duration(newest.SilentMs) * time.Millisecond}, nil
+	return Air{newest.LastOnAir != 0, newest.FullName == c.runs[feed].id.String(), time.Duration(newest.SilentMs) * time.Millisecond, c.marks.newest(feed)}, nil
 }
