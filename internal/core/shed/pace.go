@@ -38,7 +38,7 @@ type pace struct {
 	ladder  plan.Ladder
 	top     plan.Rung
 	watched media.Tracks
-	gathers bool // the origin has been tired since every rung was last live
+	gathers bool // the origin has been tired since every rung was last live and on time
 	// elsewhere is the highest rung that is live at another origin.
 	elsewhere plan.Rung
 
@@ -109,7 +109,7 @@ func (p *pace) sample(now time.Time, a Answer) {
 	p.usual += time.Duration(weight * float64(min(p.last, mostTolerance)-p.usual))
 	p.calm.add(min(p.usual, leastTolerance/2))
 	p.watched, p.heardAt = a.Watched, now
-	p.gathers = (p.gathers || a.Tired) && p.top < p.ladder.Top()
+	p.gathers = (p.gathers || a.Tired) && p.top < p.ladder.Top() || a.Tired && p.last > 2*Step
 }
 
 // heard tells whether the origin is taking the base.
