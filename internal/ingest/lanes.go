@@ -200,14 +200,15 @@ func (l *Lanes) deliver(to *lane) {
 		call, due := to.queue.Next(time.Now(), l.closed)
 		o, closed, empty := to.origin, l.closed, to.queue.Empty()
 		l.mu.Unlock()
-		if due && l.put(to, o, call) {
+		listed := slices.ContainsFunc(l.client.origins(), func(other venue.Origin) bool { return other.Name == o.Name })
+		if due && listed && l.put(to, o, call) {
 			continue
 		}
 		if closed {
 			return
 		}
 		var again <-chan time.Time
-		if !empty {
+		if !empty && listed {
 			again = time.After(shed.Step)
 		}
 		select {

@@ -1,6 +1,6 @@
 // Package origin is the node that takes video in, signs each part and supplies it to links.
 //
-// A part is published when it is in at every rung, and never changes afterwards. Live feeds are held in memory for a
+// Each track of a part is published as it comes, and never changes afterwards. Live feeds are held in memory for a
 // bounded window. Replays are also written to disk: they are published at once, and confirmed only when they are
 // synced. Origins are equals, and each copies from the others whatever it lacks.
 //

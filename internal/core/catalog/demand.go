@@ -55,13 +55,14 @@ func (c *Catalog) HoldsBack(now time.Time, id media.ID) {
 // Tired says that the origin is short of processor time. It may be too short of it to hear that from the encoders.
 func (c *Catalog) Tired(now time.Time) { c.tiredUntil = now.Add(shortFor) }
 
-// HeldBack tells whether a take's encoder is slow to get through, or has rungs that it will send later.
+// HeldBack tells whether a take's encoder has lately said that it holds rungs back.
 func (c *Catalog) HeldBack(now time.Time, id media.ID) bool {
 	t := c.find(id)
-	return t != nil && c.heldBack(now, t)
+	return t != nil && now.Before(t.shortUntil)
 }
 
-func (c *Catalog) heldBack(now time.Time, t *take) bool {
+// slowToCome is that, or that the encoder is slow to get through.
+func (c *Catalog) slowToCome(now time.Time, t *take) bool {
 	return now.Before(t.shortUntil) || isLive(t) && now.Before(c.tiredUntil)
 }
 
@@ -70,7 +71,7 @@ func (c *Catalog) Short(now time.Time) bool {
 	cameras, short := 0, 0
 	for _, t := range c.kept {
 		if isLive(t) && now.Sub(t.active) < media.OffAir {
-			if cameras++; c.heldBack(now, t) {
+			if cameras++; c.slowToCome(now, t) {
 				short++
 			}
 		}

@@ -245,7 +245,7 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 		if s.failedAt[from] && s.readable() { // so that a third origin has its turn
 			due = due.Add(copyAgain)
 		}
-		heldBack := c.heldBack(now, s.take)
+		heldBack := c.slowToCome(now, s.take)
 		if heldBack { // it is most likely on its way, and a copy would slow it further
 			due = due.Add(copyAgain)
 		}
