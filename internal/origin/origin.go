@@ -13,7 +13,6 @@ import (
 	"context"
 	"encoding/hex"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,18 +40,17 @@ const (
 )
 
 type origin struct {
-	node       *node.Node
-	ladder     plan.Ladder
-	replays    *replaystore.Store
-	reads      singleflight.Group // so that one of the many who ask for a segment on the disk reads it
-	readers    chan struct{}      // holds a token for each read under way
-	partials   partials
-	tiredSince atomic.Pointer[time.Time]
-	server     relay.Server
-	contacts   contacts
-	founded    sync.Map // has the controllers whose logs have been filled, and whether the disk says so
-	published  *prometheus.CounterVec
-	refused    prometheus.Counter
+	node      *node.Node
+	ladder    plan.Ladder
+	replays   *replaystore.Store
+	reads     singleflight.Group // so that one of the many who ask for a segment on the disk reads it
+	readers   chan struct{}      // holds a token for each read under way
+	partials  partials
+	server    relay.Server
+	contacts  contacts
+	founded   sync.Map // has the controllers whose logs have been filled, and whether the disk says so
+	published *prometheus.CounterVec
+	refused   prometheus.Counter
 	// Challenges that ask about expired replays make short rounds, so they wait apart, as inquiries.
 	challenges, inquiries *challengeQueue
 
@@ -88,9 +86,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	}
 	o.catalog = catalog.New(time.Now(), config)
 	roles := []trust.Role{trust.Link, trust.Origin, trust.Encoder, trust.Operator, trust.Controller}
-	port := relay.Port(n.Keys.ServerTLS(roles...))
-	port.Swamped = o.swamped
-	listener, err := n.Listen(port, addressOf(n.Name))
+	listener, err := n.Listen(relay.Port(n.Keys.ServerTLS(roles...)), addressOf(n.Name))
 	if err != nil {
 		return err
 	}
@@ -176,9 +172,6 @@ func (o *origin) tick(ctx context.Context) {
 		o.update(func(now time.Time) {
 			if o.catalog.Tick(now, o.limits()); o.node.Tired() {
 				o.catalog.Tired(now)
-				o.tiredSince.CompareAndSwap(nil, &now)
-			} else {
-				o.tiredSince.Store(nil)
 			}
 			o.supplyWaiting(now)
 		})

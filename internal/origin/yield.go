@@ -28,9 +28,3 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 		sleep.For(ctx, min(restShare*time.Since(began), mostRest))
 	}
 }
-
-// swamped is true once the origin has been tired for longer than a pause leaves it so.
-func (o *origin) swamped() bool {
-	since := o.tiredSince.Load()
-	return since != nil && time.Since(*since) > 1500*time.Millisecond
-}

@@ -25,8 +25,6 @@ const (
 	// A handshake takes about half a millisecond, so one address can take a tenth of a core. The burst allows for a
 	// venue whose nodes all call from one address. Those of trusted roles do not count.
 	handshakesPerSecond, handshakeBurst = 200, 2000
-	// A swamped node shakes a hand every swampedEvery. A caller waits for that for at most swampedTurns, so it is still there.
-	swampedEvery, swampedTurns = 250 * time.Millisecond, 4
 	// mostAddresses bounds the record of who has shaken hands. Beyond it, everyone starts afresh.
 	mostAddresses = 4096
 	// A link needs one connection to a port, and another while it dials again. It may be stolen, so it gets few more.
@@ -45,9 +43,6 @@ type Port struct {
 	Raw bool
 	// Wrap, unless nil, adds a layer between each socket and TLS. It must pass Close on.
 	Wrap func(net.Conn) net.Conn
-	// Swamped, unless nil, tells whether the node is so short of processor time that its callers give up and dial again. Their handshakes would
-	// then take what is left, so they are rationed.
-	Swamped func() bool
 }
 
 // Listener is an open Port. With TLS, its connections are *tls.Conn, and have finished their handshakes.
@@ -58,7 +53,6 @@ type Listener struct {
 	close    context.CancelFunc
 	begin    sync.Once
 	accepted chan net.Conn
-	rations  *rate.Limiter // of handshakes, while the node is swamped
 
 	mu        sync.Mutex // guards the rest
 	keys      *trust.Keys
@@ -79,7 +73,7 @@ func (p Port) Listen(address string) (*Listener, error) {
 
 // On opens the port on a TCP listener.
 func (p Port) On(tcp net.Listener) *Listener {
-	l := &Listener{rations: rate.NewLimiter(rate.Every(swampedEvery), swampedTurns), port: p, tcp: tcp, accepted: make(chan net.Conn), nodes: map[*conn]tls.ConnectionState{}, paces: map[netip.Addr]*rate.Limiter{}}
+	l := &Listener{port: p, tcp: tcp, accepted: make(chan net.Conn), nodes: map[*conn]tls.ConnectionState{}, paces: map[netip.Addr]*rate.Limiter{}}
 	l.open, l.close = context.WithCancel(context.Background())
 	return l
 }
@@ -194,12 +188,6 @@ func (l *Listener) enter(tcp net.Conn) *conn {
 }
 
 func (l *Listener) shake(c *conn) {
-	for turn := 0; l.port.Swamped != nil && l.port.Swamped() && !l.rations.Allow(); turn++ {
-		if turn == swampedTurns || !sleep.For(l.open, swampedEvery) {
-			_ = c.Close()
-			return
-		}
-	}
 	var socket net.Conn = c
 	if l.port.Wrap != nil {
 		socket = l.port.Wrap(c)
