@@ -57,7 +57,9 @@ func (q *Queue) Answered(now time.Time, a Answer) {
 func (q *Queue) Gathers(now time.Time) bool { return q.gathers && q.heard(now) }
 
 // Prompt tells whether the origin takes every rung, part by part.
-func (q *Queue) Prompt(now time.Time) bool { return q.top == q.ladder.Top() && !q.gathers && q.heard(now) }
+func (q *Queue) Prompt(now time.Time) bool {
+	return q.top == q.ladder.Top() && !q.gathers && q.heard(now)
+}
 
 // With is the rungs that go in the base's call for some footage, which has the parts from first to end. Name them when it is posted.
 // The call must then go from an earlier part if one of them is a call behind, or that rung would need calls of its own for good.
