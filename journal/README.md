@@ -110,7 +110,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [Commentaries and captions](commentaries.md): why a change of sound is a seek, and why stock variants are silent when there are several.
 - [Tracks](tracks.md): rungs, sound and captions apart, a take's own part length, and why sound rides in the picture's piece.
-- [Encoders and origins shed](shedding.md): the base's delay as a price, and why fewer calls mattered more than fewer bytes.
+- [Encoders and origins shed](origins-shed.md): the base's delay as a price, and why fewer calls mattered more than fewer bytes.
 - [The encoder's outbox](outbox.md): footage that slow origins have not taken is kept, and the hole is filled after the newest.
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole. Its RTSP is replaced by [RTP as packets](rtp-as-packets.md).

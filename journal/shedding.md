@@ -1,54 +1,49 @@
-# Encoders and origins shed
+# What gives when a link has too much to send
 
-## The problem
+**The problem.** A plan books nominal bitrates. Pictures can run 40% over those for many seconds, and a goal empties every buffer at once.
+With 6 s in hand, phones rode that out. At 2.5 s behind the camera they have about 2 s, and a link that is 10% short uses that up in 20 s.
+Deadline order then makes everyone late together. In the first simulations that was the cause of nearly every long stall.
 
-Origins with half of their processor time, or ports of 100 Mbit/s, made the slowest 1% wait 14 to 24 s. [Tracks](tracks.md) let each rung travel alone, but every rung was still sent.
+| Who sheds | Commit | What happened |
+|---|---|---|
+| The plan: a busy link offers it less | `8e92179` | 4 of 12 random evenings broke a promise, with 22 long stalls in 10,000 viewings and a median wait of 0.43 s. A report, a plan and the next segment take up to 3 s, which is more than the buffer. Plans also swung. |
+| Nobody: book 95% | `2f81be6` | No long stalls, but quality fell by 0.03 on every evening, heavy or not. |
+| **The link: a ceiling in each status** | `592a640` | 2.3 long stalls and 0.28 s on harder evenings, with the rules that came after it. It reaches a phone before its next choice of rung. |
 
-## The options
+The first and last rows differ in [their rescue](second-path.md) too.
 
-| | |
-|---|---|
-| A gate at the origin, which reads bodies in order of urgency | It cannot tell its own shortage from a far encoder, so it would slow a sound venue. Not built. |
-| Lowest rung first, with the line always full | The rung at the margin comes half of the time, and fans stall on it. Not built. |
-| **The base's delay as a price** | Chosen (`core/shed`). An uplink, a port and a processor all raise it, and all encoders of an origin see it. Each kind of work gives way at a delay of its own. |
+The ceiling is the rung at which the next segments of the link's viewers would just fit, in hundredths. Phones take turns at rounding it up, so
+the load falls smoothly and not by a third at once. The highest rungs give way first, as in the plan. It stops one rung under the link's fair
+rung, because of promise 5.
 
-The backlog is the probe, so no rung is offered to find out whether it fits. There is a lane for each origin, and a rung that another origin gets counts for little. So two short origins come to share the cameras, and edges fetch a rung from the one that has it.
+Two things lower it. The link knows the weight of a replay's next segment, and of a camera's last. And it knows its slack: how long before their
+deadlines its pieces are leaving. Without the first, the worst evening in 20 waited 0.85 s and not 0.51. Without the second, a full house with no fault
+at all slid into stalls of 2.5 s.
 
-## What each step gained
+## What it costs
 
-A goal in a hall of 900, with the origins short for 24 s. These are single runs of seed 1 on a busy machine, with the edges given more room than the drill gives them.
+Rungs change more often. A ceiling that followed every segment changed each phone's rung three times a minute after a goal. So it ignores weights under 1.15,
+and a phone keeps its turn at rounding for minutes.
 
-| Each row adds to the one above | Share | Wait, s | Quality |
-|---|---|---|---|
-| Shedding alone | 50% | 2.8 | 0.58 |
-| Waiting calls merge, and second copies give way | 50% | 1.6 | 0.59 |
-| Two parts a call with the live rungs in it, and the backlog kept to a mean delay of some 40 ms | 50% | **0.22** | **0.81** |
-| The same | 30% | 15 to 23 | 0.56 to 0.59 |
-| A slow call keeps its connection while the kernel acknowledges it | 30% | **2.2** | 0.65 |
+The shape of the curve matters too. We first shed nothing until half the live delay was gone, and then steeply. Phones follow a segment later, so that overshot.
+With *x* the share of the live delay that is missing, simulated at full size, once each:
 
-**The wrong guess was that an origin's time goes by the byte.** The base is 3% of the bytes, but by itself took 0.10 of the two origins' 0.3 cores. A call costs about 1.3 ms on a busy virtual machine: wake-ups, cold caches, the answer and three announcements. No function has a tenth of that.
-So shedding alone could not reach 50%, and fewer calls could. Not hashing each part twice saved about a tenth of a sound origin's time, by its profile.
+| Capacity kept back | Full house: changes of rung a minute | Match night: quality |
+|---|---|---|
+| 0.4 (2*x* - 1), from *x* = 0.5 | 1.18 | 0.943, on an earlier build |
+| 0.33 *x*² | 0.89 | 0.9397 |
+| **0.4 *x*^2.5** | 0.92 | 0.942 |
 
-**At 30%, handshakes took 38% of the time.** Every caller that timed out dialled again. The encoder no longer does. Rationing the others' handshakes at the origin (34ffb6a0) did not help: a median of 4.0 s against 2.4, in twelve runs each.
+## What is not solved
 
-## Measured
+Where the lowest rung that promise 5 allows does not fit, nothing is left to give. A phone then either stalls or goes two rungs under.
+The phone keeps to the rung until it has stalled for a slot.
 
-On an idle machine of 32 cores, six or seven drills side by side, old and new in turn. The edges and controllers share one core while the origins are squeezed.
+## The rule for the ceiling
 
-| Wait, s; quality | `4d2d7e78`, seeds 3 to 8 | Shedding, seeds 3 to 8 | With that day's edges, seeds 11 to 22 |
-|---|---|---|---|
-| Ports of 100 Mbit/s | 15 to 21; 0.57 to 0.63 | 0.12 to 0.23; 0.83 to 0.86 | 0.14, 0.18, 0.46; 0.76 to 0.84 |
-| 50% | 20 to 24; 0.46 to 0.57 | 0.21, 0.24, 0.26, 0.40, 0.63, 1.0; 0.66 to 0.71 | 0.24, 0.25, 0.31, 0.51, 0.60, 1.5; 0.57 to 0.68 |
-| 30% | 25 to 28; 0.46 to 0.56 | 1.7, 3.1, 3.4, 4.1, 17, 22; 0.54 to 0.59 | 0.5 to 3.4, and one of 9.3; 0.52 to 0.58 |
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
 
-No run lost footage. The host held up the first seven runs of the last column, which also raised the origins' share: they have the 0.46, the 0.51, the 0.60 and the four best waits at 30%.
-One run with the same cores and origins that were not short had quality 0.58, so the edges' one core sets that.
-
-`kestrel camera`, unwatched, with a ladder of 5 Mbit/s for each origin behind an uplink of 3, had its base at most 0.2 s late. A cut made meanwhile was confirmed in 0.24 s, and had every rung on both origins 10 s after the uplink was freed.
-
-## What stands in the way
-
-- **The first second.** The calls that are under way when a shortage begins take 1 to 2 s, and the base waits among them. In the runs that were traced, the worse waits at 50% began there.
-- **At 30% the base alone nearly fills the origins**, even at two parts a call. One stream for each camera in place of calls, and one announcement for several cameras, would cut that. Controllers' calls to the witnesses also open a connection each while they are slow.
-- **The window is 30 s**, so the top rungs of a longer shortage are never filled in.
-- **An origin's gigabyte is its window**: 620 MB for six cameras, and the replays that are being watched. That was left.
+Deadline order cannot make bytes. When pictures run heavy, or a goal has emptied the buffers, somebody must take less than the plan
+has granted. So each status has a **ceiling**: the rung at which the next segments of the link's viewers would just fit. It falls as
+the slack shrinks. On a link with under 12 viewers, the one with the least in hand lowers only its own ceiling, since it may be lying. The highest rungs give way first, and the ceiling goes no more than one rung under the link's fair rung,
+unless the pictures are so heavy that the whole wire could not carry that.
