@@ -12,12 +12,12 @@ Lost are the codecs that only ffmpeg unpacked: H.263, Theora, raw video, Vorbis 
 
 ## Why the camera did not get smaller
 
-The aim was under 6,500 lines, from 11,000, with every source still playing. Those two conflict, and the second was kept. RTSP's 670 lines of proxy became about as many of protocol and codecs.
+The aim was under 6,500 lines, from 11,000, with every source still playing. Those two conflict, and the second was kept. RTSP's 760 lines of proxy became 830 of protocol and codecs. With pass-through, WHIP, side tracks, the standby and metrics, the folder has 14,100.
 
 | What is left | Lines | What removing it would lose |
 |---|---|---|
-| Playlists, HTTP, and telling live from recorded | 2,400 | DASH, MJPEG and bare H.264, and HLS's capture times by arrival. gohlslib covers only HLS, and ffmpeg would still be needed for the rest. |
-| Checks of published clips | 1,100 | Refusing damaged and joined files |
+| Playlists, HTTP, and telling live from recorded | 2,100 | DASH, MJPEG and bare H.264, and HLS's capture times by arrival. gohlslib covers only HLS, and ffmpeg would still be needed for the rest. |
+| Checks of published clips | 900 | Refusing damaged and joined files |
 | Reading ffmpeg's log, and the copy beside it | 700 | Each picture's shape and colours. ffmpeg 5.1 tells them nowhere else, and only H.264, HEVC and MPEG-2 are parsed here. |
 
 SRT and RTMP that are fetched still go through an ffmpeg that copies their bytes, since all of its options are documented to work.
