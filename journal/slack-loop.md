@@ -52,6 +52,8 @@ The 0.31 and 0.64 s were start-ups in the evening's first 4 s, before the squeez
 **The cliff is now at about 40%.** Simulated, the lowest rung for all takes 38%. On a machine whose other cores were busy it came sooner: 0.99 s at 50%, and 4.5 s at 40%.
 At 30% nothing has been gained, and the wait is 20 to 29 s. Ticks then last a second, and plans expire before they are read.
 
+Simulated on one seed, `bad-night` and `quiet-night` are as before. With links that run for a small part of each period (`tired-links`), quality rose from 0.963 to 0.989, and the wait from 0.154 to 0.180 s.
+
 ## Tried and dropped
 
 | | Result |
