@@ -43,10 +43,7 @@ func TestWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 // Roamers whom the locator has yet to tell of can take two thirds of the radio's time.
 func TestNoGatheringStallsAWatcher(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-5", "steady waits") {
-		return
-	}
-	for seed := uint64(10); seed < 240; seed++ { // under one in a hundred shows it
+	for seed := uint64(10); seed < 240; seed++ {
 		t.Run(fmt.Sprint(seed), func(evening *testing.T) {
 			if evening.Parallel(); t.Failed() {
 				return
