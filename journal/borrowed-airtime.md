@@ -66,6 +66,23 @@ The edge's picking each segment's rung was not built. A phone that is behind alr
 
 Packets are now marked for Wi-Fi's video class. The simulator's radio has no classes, so that is in none of these figures.
 
+## New seeds
+
+| Random Wi-Fi evenings | Before | After |
+|---|---|---|
+| Seeds 73001 to 73200: broke a promise, by either judge | Not run. It was 13 of 100 on other seeds | **13**, where the aim was 8 |
+| The first 80 of those | 7, by the independent referee alone | 5, by either |
+| Their long stalls | 83 | 79, which is within the noise |
+| Their wait p99, mean, s, and quality | 0.315, 0.843 | 0.293, 0.840 |
+| Seeds 73201 on, stopped after 64 | Not run | 4 |
+
+| Benches that the rules were chosen on | Before | After |
+|---|---|---|
+| The 70 hard radios, twice each: broke promise 5 | 53 of 140 | 23 to 29 with nearly the final constants |
+| 60 gatherings: broke it, and long stalls | 1, 324 | 0, 182 |
+
+None of this was drilled. Of four new breaches that were traced, three were a floor one rung too low in the evening's first 22 s, and one a phone that left for a backup with no grant.
+
 ## What stands in the way
 
 The floors are a rung too high in 38% of settled choices, since the usual time is a mean of few bursts and needs its margin. An oracle's floors took the bench's stalls from 25 runs to 13.
