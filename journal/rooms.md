@@ -41,6 +41,20 @@ Only a viewing's start and its stalls in the 6 s after the cut are counted. 1% o
 
 The offer by itself took three other halls from 0.76, 0.98 and 0.53 s to 0.56, 0.60 and 0.54. What is left is mostly fans on cellular who tap in the 0.6 s after the cut. They wait 0.45 to 0.6 s, which is the repair time and five round trips.
 
+## The whole evening
+
+5,000 fans, simulated on three seeds. Half a minute before the room, four radios die, and their fans crowd onto full neighbours.
+
+| Seed | Covered wait p99, s | Of those whom the room struck | The same, without their earlier and later stalls | Of the worst dead radio's fans | Quality | Breaches of promise 5 |
+|---|---|---|---|---|---|---|
+| 1, before | 1.10 | | | 2.7, or the room's | 0.925 | 7 |
+| 1 | 1.22 | 1.36 | 0.34 | 3.7 | 0.923 | 28 |
+| 2 | 0.40 | 0.44 | 0.29 | 2.9 | 0.921 | 24 |
+| 3 | 0.50 | 0.71 | 0.36 | 3.9 | 0.922 | 14 |
+
+**The aim of 0.3 s, 0.8 s and no breach is missed.** The radios now decide it: all but two breaches fall within 13 s of their death, and none in the room's absence. Seed 1 had none, and 0.81 s, on an earlier build of the same design.
+1% of the viewings is about 120. Those over 0.3 s were 56 to 133 by the radios, 61 to 116 by the room, and 33 to 38 on cellular as the house filled, where a phone is granted more than its path carries.
+
 ## What failed
 
 - **Counting a silent sender's phones only once** in the loan helped if the plan fell late in the dials, and not if it came as the first few arrived. The offer replaced it.

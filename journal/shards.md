@@ -17,6 +17,8 @@ Six mutants are each caught within 18 seeds, among them a shard with a quarter t
 
 Two faults of the records were found on the way. In the slot in which a rate was lowered, an edge counted the others' shards at the new rate. And our judge took a lost room's edges, which stay on their last plan, to owe the whole link's grants.
 
+A drill found a third fault. Validation wanted room for 16 viewers in each shard, so edges refused a file that lowered the rate, and went on at the old one. Only `init` now checks a shard's size.
+
 ## One address
 
 Before a ticket has been seen, a connection first went to a shard by its address, and a stock player stayed there. A crowd behind one NAT would then have had one shard's handshakes and rate.

@@ -179,7 +179,7 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 		m.checkName(key+"name", l.Name, names)
 		m.claim(key+"id", id, linkIDs)
 		m.checkRate(key+"kbps", l.Kbps)
-		m.checkSenders(key+"senders", l, v.Ladder)
+		m.checkSenders(key+"senders", l)
 		switch {
 		case l.Shared():
 			m.checkSharedLink(key, l, len(v.Edges), subnets)
@@ -197,17 +197,9 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 	}
 }
 
-// leastPlaces is how many viewers a sender that was asked for must have room for. Chance deals a smaller crowd too unevenly.
-const leastPlaces = 16
-
-func (m *mistakes) checkSenders(key string, l Link, ladder plan.Ladder) {
-	m.checkRange(key, l.Senders, 0, topology.MaxShards)
-	switch {
-	case l.Senders <= 1:
-	case len(l.Subnets) == 0:
+func (m *mistakes) checkSenders(key string, l Link) {
+	if m.checkRange(key, l.Senders, 0, topology.MaxShards); l.Senders > 1 && len(l.Subnets) == 0 {
 		m.add(key, "is %d, but only a link with subnets can have several", l.Senders)
-	case l.Kbps > 0 && len(ladder) > 0 && l.Kbps/plan.Kbps(l.Senders) < leastPlaces*ladder[0]:
-		m.add(key, "is %d, which leaves each %d kbit/s, too little for %d viewers: want fewer", l.Senders, l.Kbps/plan.Kbps(l.Senders), leastPlaces)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // MaxTitleBytes bounds the title of a feed or a replay.
@@ -38,6 +40,8 @@ func (v *Venue) checkRuns() error {
 		m.checkPorts(on, seen, fmt.Sprintf("links[%d].", i), "address", l.Address, "public", l.Public, "ops", l.Ops)
 		if l.Kbps > 0 && len(v.Ladder) > 0 && l.Kbps.Payload() < v.Ladder[0] {
 			m.add(fmt.Sprintf("links[%d].kbps", i), "is %d, which cannot carry the lowest rung, of %d and its headers: 300 Mbit/s is written 300000", l.Kbps, v.Ladder[0])
+		} else if each := l.Kbps / plan.Kbps(max(1, l.Senders)); l.Kbps > 0 && len(v.Ladder) > 0 && each.Payload() < v.Ladder[0] {
+			m.add(fmt.Sprintf("links[%d].senders", i), "is %d, which leaves each %d kbit/s, too little for the lowest rung: want fewer", l.Senders, each)
 		}
 	}
 	waiting := taken{}
