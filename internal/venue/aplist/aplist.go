@@ -51,6 +51,8 @@ func Import(v *venue.Venue, file []byte) ([]venue.Link, error) {
 
 var (
 	bandForm  = regexp.MustCompile(`(?i)(?:^|[^\d.,])(2[.,]4|24|2|5|6)(?:[.,]0)? ?(?:g|$|\W)`)
+	twoBands  = regexp.MustCompile(`(?i)(?:2[.,]4|5) ?(?:g|ghz)? ?(?:[/+&,;|-]|and) ?[256]|ghz +[256]`)
+	noBSSID   = regexp.MustCompile(`(?i)^(#?n/a|none|[-–—]+)$`)
 	notInName = regexp.MustCompile(`[^a-z0-9._]+`)
 	accents   = regexp.MustCompile(`\pM`)
 	mangled   = regexp.MustCompile(`(?i)^(\d{1,11}|\d+([.,]\d+)?e\+\d+)$`)
@@ -96,14 +98,16 @@ func (l *listing) add(columns []column, r row) error {
 		case columns[i].kind == bandName:
 			if band = bandIn(cell); band == "" {
 				return fmt.Errorf("the band is %q, want 2.4, 5 or 6", cell)
+			} else if twoBands.MatchString(cell) {
+				return fmt.Errorf("the band is %q: give each band a row or a column of its own, since each is a radio", cell)
 			}
-		case columns[i].kind == bssids:
+		case columns[i].kind == bssids && !noBSSID.MatchString(cell):
 			byBand[columns[i].band] = append(byBand[columns[i].band], strings.FieldsFunc(cell, isSeparator)...)
 		}
 	}
 	if ap == "" {
 		return errors.New("the access point has no name: if the cell is merged with the one above, repeat the name")
-	} else if len(byBand) == 0 || len(byBand[""]) > 0 {
+	} else if len(byBand) == 0 || band != "" && len(byBand[""]) > 0 {
 		byBand[band] = append(byBand[band], byBand[""]...)
 	}
 	for _, each := range []string{"", "2g", "5g", "6g"} {

@@ -37,6 +37,10 @@ func TestASheetGivesTheSameRadiosHoweverItWasSaved(t *testing.T) {
 		"a mark and a title":  "\ufeffThe \"new\" stand,,,\n,,,\nAP Name, Radio, BSSIDs,\nSüd 1, 2.4 GHz, 0200.0000.0A01,\n,,,\nSüd 1,5GHz,\"02-00-00-00-0A-11,\n020000000a12\",\n",
 		"semicolons":          "sep=;\nName;Notes, if any;Band;BSSID\nSüd 1;a, b;2,4 GHz;02:00:00:00:0a:01\nSüd 1;;5;02:00:00:00:0a:11,02:00:00:00:0a:12",
 		"a row for each SSID": "SSID name,AP name,Band,BSSID\nfans,Süd 1,2.4,02:00:00:00:0a:01\nfans,Süd 1,5,02:00:00:00:0a:11\nstaff,SÜD 1,5,02:00:00:00:0a:12\nstaff,Süd 1,5,02:00:00:00:0a:12\n",
+		"wrapped headings":    "\"AP\nname\",\"Band\n(GHz)\",BSSID\nSüd 1,2.4,02:00:00:00:0a:01\nSüd 1,5,02:00:00:00:0a:11 02:00:00:00:0a:12\n",
+		"headings repeated":   strings.Replace(tabs, "\r\nSüd 1\t5", "\r\nName\tBand\tBSSID\r\nSüd 1\t5", 1),
+		"slots and counts":    "Name,Band,Radio,BSSID,BSSID count\nSüd 1,2.4,0,02:00:00:00:0a:01,1\nSüd 1,5,2,02:00:00:00:0a:11 02:00:00:00:0a:12,2\n",
+		"a band that is off":  "Name,BSSID 2.4,BSSID 5,BSSID 6\nSüd 1,02:00:00:00:0a:01,02:00:00:00:0a:11 02:00:00:00:0a:12,N/A\n",
 		"a column for a band": "Name,MAC address,BSSID (2.4 GHz),5 GHz BSSID,6GHz radio MAC\nSüd 1,02:00:00:00:00:99,02:00:00:00:0a:01,02:00:00:00:0a:11;02:00:00:00:0a:12,\n",
 	} {
 		if got := imported(&venue.Venue{}, sheet); got != want {
@@ -57,6 +61,9 @@ func TestEachMistakeIsNamedWithItsLine(t *testing.T) {
 		"Title\n\nName,BSSID\na,\nb,tbd":             `line 5: "tbd" is no BSSID`,
 		"Name,BSSID\n,02:00:00:00:0a:01":             "line 2: the access point has no name",
 		"Name,Band\na,60 GHz":                        `line 2: the band is "60 GHz"`,
+		"Name,Band\na,2.4/5 GHz":                     "give each band a row",
+		"Name,Band\na,5 GHz + 6 GHz":                 "give each band a row",
+		"Name,BSSID\na,2.1E+10":                      "a number (2.1E+10):",
 		"Name,Band\na,2.4\na,5":                      "each needs its BSSIDs",
 		"Name,Notes\na,b,c":                          "line 2: it has more cells",
 		"Name,Notes\na,\"b\nc,d":                     "line 2",

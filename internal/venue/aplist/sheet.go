@@ -42,6 +42,7 @@ var (
 	nameHeadings = []string{"ap", "apname", "accesspoint", "accesspointname", "devicename", "hostname", "name"} // the surest first
 	// An access point's own "MAC address" is that of its wire, which accounting does not give for a radio.
 	bssidHeading = regexp.MustCompile(`bssid|radio.*mac|mac.*radio`)
+	countHeading = regexp.MustCompile(`count|number`)
 	bandHeading  = regexp.MustCompile(`^(radio|radioband|band|frequency|frequencyband)(ghz)?$`)
 	lineEnds     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
@@ -51,10 +52,16 @@ func columnsOf(headings []string) []column {
 	columns, words := make([]column, len(headings)), make([]string, len(headings))
 	for i, heading := range headings {
 		switch words[i] = notWord.ReplaceAllString(strings.ToLower(heading), ""); {
-		case bssidHeading.MatchString(words[i]):
+		case bssidHeading.MatchString(words[i]) && !countHeading.MatchString(words[i]):
 			columns[i] = column{bssids, bandIn(heading)}
 		case bandHeading.MatchString(words[i]):
 			columns[i].kind = bandName
+		}
+	}
+	isBand := func(word string) bool { return strings.Contains(word, "band") && bandHeading.MatchString(word) }
+	for i, word := range words { // beside a band, a radio is a slot's number, and a frequency is a channel's
+		if columns[i].kind == bandName && !isBand(word) && slices.ContainsFunc(words, isBand) {
+			columns[i].kind = ignored
 		}
 	}
 	for _, heading := range nameHeadings {
@@ -85,20 +92,24 @@ func readSheet(file []byte) ([]column, []row, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	lines := strings.Split(text, "\n")
-	for at, line := range lines {
+	for at, rest := 0, text; rest != ""; at++ {
 		var columns []column
 		var comma rune
 		for _, try := range ",;\t" {
-			headings, _ := newReader(line, try).Read() // a title need not be CSV
+			headings, _ := newReader(rest, try).Read() // a title need not be CSV, and a heading may have several lines
 			if found := columnsOf(headings); len(found) > len(columns) {
 				columns, comma = found, try
 			}
 		}
 		if columns != nil {
-			rows, err := readRows(strings.Repeat("\n", at+1)+strings.Join(lines[at+1:], "\n"), comma)
-			return columns, rows, err
+			rows, err := readRows(strings.Repeat("\n", at)+rest, comma)
+			if err != nil {
+				return nil, nil, err
+			}
+			headings := rows[0].cells // which a report repeats on each page
+			return columns, slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, headings) }), nil
 		}
+		_, rest, _ = strings.Cut(rest, "\n")
 	}
 	return nil, nil, errors.New(`no line has the headings: call the access points' column "Name", and any others "Band" and "BSSID"`)
 }
