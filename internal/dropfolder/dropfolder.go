@@ -34,6 +34,9 @@ const (
 // unfinished are the endings under which programs write a file that they then rename.
 var unfinished = []string{".part", ".partial", ".filepart", ".tmp", ".temp", ".crdownload", "~"}
 
+// stills are the endings of the thumbnails that replay servers write beside their clips. ffmpeg would take each for a video of one frame.
+var stills = []string{".jpg", ".jpeg", ".png", ".bmp", ".tif", ".tiff", ".tga", ".webp"}
+
 // ErrChanged says that a file is still being written.
 var ErrChanged = errors.New("it has changed meanwhile")
 
@@ -96,7 +99,8 @@ func (w *Watcher) look() error {
 		name := entry.Name()
 		info, err := os.Stat(filepath.Join(w.Folder, name))
 		ends := func(ending string) bool { return strings.HasSuffix(strings.ToLower(name), ending) }
-		if err != nil || !info.Mode().IsRegular() || info.Size() == 0 || strings.HasPrefix(name, ".") || slices.ContainsFunc(unfinished, ends) {
+		leftAlone := strings.HasPrefix(name, ".") || slices.ContainsFunc(unfinished, ends) || slices.ContainsFunc(stills, ends)
+		if err != nil || !info.Mode().IsRegular() || info.Size() == 0 || leftAlone {
 			continue
 		}
 		if files[name] = w.files[name]; files[name] == nil || !same(files[name].info, info) {

@@ -49,6 +49,7 @@ func TestAFileIsPublishedOnceAndOnlyWhenWhole(t *testing.T) {
 		for _, name := range []string{".hidden.mp4", "goal.mp4.PART", "a.tmp"} {
 			drop(name, "unfinished")
 		}
+		drop("goal.JPG", "a thumbnail")
 		drop("notes.txt", "notes")
 		drop("empty.mp4", "")
 		drop("goal.ts", "g")
