@@ -7,6 +7,7 @@ package rights
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -66,6 +67,14 @@ func (g *Grant) UnmarshalJSON(text []byte) error {
 
 // Set is a ticket's. Nil stands for All, and an empty one opens nothing.
 type Set []Grant
+
+// UnmarshalJSON refuses null, which is how many programs write a list with nothing in it.
+func (s *Set) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		return errors.New("its feeds are null: give a list, or leave the claim out")
+	}
+	return json.Unmarshal(text, (*[]Grant)(s))
+}
 
 // Footage is what a viewer asks for.
 type Footage struct {

@@ -19,7 +19,7 @@ func TestWhatATicketOpens(t *testing.T) {
 		"sponsor":     {Feed: "sponsor", Replay: true},
 	}
 	for claim, want := range map[string]string{
-		`null`:                "main main-early goal goal.net sponsor",
+		``:                    "main main-early goal goal.net sponsor",
 		`["*"]`:               "main main-early goal goal.net sponsor",
 		`[]`:                  "",
 		`["main"]`:            "main main-early goal",
@@ -33,7 +33,7 @@ func TestWhatATicketOpens(t *testing.T) {
 		`[{"feed": "tunnel", "from": 151}, "goal.net"]`: "goal.net",
 	} {
 		var s Set
-		if err := json.Unmarshal([]byte(claim), &s); err != nil {
+		if err := json.Unmarshal([]byte(claim), &s); err != nil && claim != "" {
 			t.Fatal(err)
 		}
 		var got []string
@@ -50,7 +50,7 @@ func TestWhatATicketOpens(t *testing.T) {
 
 func TestAClaimThatIsNotUnderstoodIsRefused(t *testing.T) {
 	for _, claim := range []string{
-		`"main"`, `[""]`, `[null]`, `[7]`, `["goal-*"]`, `[{"feed": "main", "end": 5}]`, `[{"feed": "main", "from": 5, "until": 5}]`,
+		`null`, `"main"`, `[""]`, `[null]`, `[7]`, `["goal-*"]`, `[{"feed": "main", "end": 5}]`, `[{"feed": "main", "from": 5, "until": 5}]`,
 		`[{"feed": "main", "until": 1799130492120}]`, `[{"feed": "main", "from": "20:45"}]`,
 	} {
 		if json.Unmarshal([]byte(claim), new(Set)) == nil {
