@@ -21,7 +21,7 @@ type checkedTickets struct {
 // check is keys.CheckTicket.
 func (c *checkedTickets) check(keys *trust.Keys, token string, now time.Time) (trust.Pass, error) {
 	digest := sha256.Sum256([]byte(token))
-	if pass, known := c.find(digest); known && keys.Honours(pass, now) {
+	if pass, known := c.find(digest); known && keys.Honours(pass, now.Round(0)) { // by the time of day, in case the clock has been put right
 		return pass, nil
 	}
 	pass, err := keys.CheckTicket(token, now)
