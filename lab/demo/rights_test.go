@@ -59,8 +59,13 @@ func (c console) blackoutSteps(f *browser) []step {
 		c.signIn(t)
 		c.do(t, "eval", `replay.draft.checked = false, replay.runOn.value = "0", monitors.firstChild.click()`)
 		f.watch(t, "main")
+		c.do(t, "eval", `{ const now = Date.now; Date.now = () => now() - 600e3 }`) // by such a clock, no cut would have the play before it
 		c.do(t, "tap", "#blackout-cameras button:first-child")
 		f.awaitNotice(t, "Coverage is paused")
+		all, err := c.hall.Origins.Blackouts(t.Context())
+		if rig.Must(t, err); len(all.Standing) != 1 || all.Standing[0].Since < media.InstantOf(time.Now().Add(-5*time.Minute)) {
+			t.Errorf("the blackouts are %+v", all)
+		}
 		c.awaitWords(t, "#verdict", "blacked out: main")
 		c.await(t, `document.querySelector(".monitor.blacked-out")`)
 		rig.Eventually(t, func() error {

@@ -203,6 +203,8 @@ export interface Session {
   /** Only a person's own login has an end. */
   until?: string;
   desk_pass: string;
+  /** The controller's clock. */
+  now: string;
 }
 
 export interface Action {

@@ -2,7 +2,7 @@
 import { type Blackout, type Blackouts, type Status, call, isRefused, reason } from "./api";
 import { timeOfDay } from "./cuts";
 import { find, make, say } from "./dom";
-import { postThrough, routes } from "./failover";
+import { postThrough, routes, venueNow } from "./failover";
 import { onListing } from "./listing";
 
 const ALL = "_all";
@@ -16,7 +16,7 @@ export const isBlackedOut = (camera: string) => standing.some((blackout) => blac
 
 function newRow(camera: string, title: string) {
   const [out, back] = [make("button", "danger", title), make("button", "lift", `Lift ${title}`)];
-  out.onclick = () => order("blackouts", { cameras: [camera], at: Date.now() });
+  out.onclick = () => order("blackouts", { cameras: [camera], at: venueNow() });
   back.onclick = () => lift(standing.filter((blackout) => blackout.camera === camera));
   back.dataset.needs = "operator";
   find("#blackout-cameras").append(out);
@@ -68,5 +68,5 @@ onListing(async () => {
   if (answer) show(answer.blackouts, askedAt);
 });
 
-find("#black-out-all").onclick = () => order("blackouts", { all: true, at: Date.now() });
+find("#black-out-all").onclick = () => order("blackouts", { all: true, at: venueNow() });
 find("#lift-all").onclick = () => lift(standing);

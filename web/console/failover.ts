@@ -15,6 +15,11 @@ export interface Console {
 
 let others: Console[] = [];
 let pass: string | undefined;
+/** The controller's clock when performance.now was 0. */
+let timeOrigin = performance.timeOrigin;
+
+/** The time by the venue's clock, which capture times follow. The browser's may be anything. */
+export const venueNow = () => Math.floor(timeOrigin + performance.now());
 
 export const otherConsoles = () => others;
 
@@ -27,7 +32,10 @@ export function followConsoles({ controllers, via }: Status) {
 
 export const askSession = () =>
   call<Session>("GET", "session").then(
-    (session) => ((pass = session.desk_pass), showSession(session)),
+    (session) => {
+      [pass, timeOrigin] = [session.desk_pass, Date.parse(session.now) - performance.now()];
+      showSession(session);
+    },
     () => {},
   );
 

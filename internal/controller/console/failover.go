@@ -23,7 +23,9 @@ func (c *console) describeSession(_ http.ResponseWriter, r *http.Request) (_ any
 	answer := struct {
 		trust.Login
 		Pass string `json:"desk_pass"`
-	}{Login: callerOf(r)}
+		// Now dates the page's blackouts, since cuts end at that time and a browser's clock may be anything.
+		Now time.Time `json:"now"`
+	}{Login: callerOf(r), Now: time.Now()}
 	if session := c.session(r); session != nil && session.Login.Name == answer.Name && session.Login.Post == answer.Post {
 		answer.Pass, err = c.node.Keys.DeskPass(*session)
 	}
