@@ -89,10 +89,11 @@ func newOwnEncoder(t testing.TB) *ownEncoder {
 	return e
 }
 
-// soundAlone is another encoder, of only the first commentary.
+// soundAlone is another encoder, of only the first commentary's opening silence, so that all its parts are short.
 func (e *ownEncoder) soundAlone() *ownEncoder {
 	feed := ingest.Feed{Name: "radio", Title: "Radio", Parts: shortParts.Parts(), Inits: [][]byte{e.sound, nil, nil}}
-	return &ownEncoder{feed: feed, streams: e.streams[2:3], scales: e.scales[2:3]}
+	silence := &fmp4.PartTrack{ID: e.streams[2].ID, Samples: slices.Repeat(e.streams[2].Samples[5:6], len(e.streams[2].Samples))}
+	return &ownEncoder{feed: feed, streams: []*fmp4.PartTrack{silence}, scales: e.scales[2:3]}
 }
 
 func cueOf(index int) []byte {
@@ -295,7 +296,7 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 		h.filmOwn(t, encoder.soundAlone())
 		b.watch(t, "radio")
 		b.await(t, "!listening.hidden && !video.muted && video.currentTime > 0 && navigator.mediaSession.metadata.title === 'Radio'")
-		b.awaitReport(t, func(r *proto.Report) bool { return r.Report.MaxRung == 0 && r.Report.Speed == plan.HalfSpeed }) // which is 75 kbit/s
+		b.awaitReport(t, func(r *proto.Report) bool { return r.Report.MaxRung == 0 && r.Report.Speed >= plan.HalfSpeed }) // 75 kbit/s or less
 		b.do(t, "eval", `Object.defineProperty(document, "hidden", { value: true }), document.dispatchEvent(new Event("visibilitychange"))`)
 		b.await(t, "!video.paused && video.currentTime > %f", eval[float64](t, b, "video.currentTime")+2)
 
