@@ -72,7 +72,7 @@ await button(fan, /^Half time/).waitFor({ state: "detached" });
 await plays(fan, "main", 30);
 
 // Kill the edge that sends to the fan, and the leader, whose console the operator has open.
-const [, leader] = (await desk.locator("#verdict").innerText()).match(/(c\d) leads/);
+const [, leader] = (await desk.locator("#lead").innerText()).match(/(c\d) leads/);
 const sender = await fan.evaluate(async () => (await (await fetch("/v1/venue")).json()).edges[0].name);
 await desk.close();
 desk = await signIn(leader);
