@@ -20,9 +20,13 @@ var slips = []struct {
 	{regexp.MustCompile(`^[^#"']*[“”„‘]`), `has curly quotes: use straight ones (")`},
 	{regexp.MustCompile(`^[^#]*\{[^}]* #.*\}`), "has a # within { }, where it starts a comment: put the value in quotes"},
 	{regexp.MustCompile(`^[ -]*\w+: +[^\s"'{\[#&][^#]*: `), `has ": " within a value: put the value in quotes`},
+	{regexp.MustCompile(`^[^#]*\blinks: *\[([^#]*, *)?\*|^ *- \*-`), "has a pattern that starts with *: put it in quotes"},
 	{regexp.MustCompile("^```"), "is a Markdown fence: take it out, and the one at the end"},
 	{regexp.MustCompile(`^ *\w+:[^\s\x{a0}]`), "has no space after its colon"},
 }
+
+// filledEmptyList is what is left by taking the # off the examples under a key.
+var filledEmptyList = regexp.MustCompile(`(?m)^(\w+): *\[\].*\n(\s*#.*\n)*\s*- `)
 
 // explainSyntax adds the likely causes to the parser's error. It quotes no line, since one may hold a password.
 func explainSyntax(text []byte, err error) error {
@@ -35,6 +39,9 @@ func explainSyntax(text []byte, err error) error {
 		if i := slices.IndexFunc(lines, slip.line.MatchString); i >= 0 {
 			causes = append(causes, fmt.Errorf("line %d %s", i+1, slip.cause))
 		}
+	}
+	if list := filledEmptyList.FindSubmatch(text); list != nil {
+		causes = append(causes, fmt.Errorf("%s has items under [], which means none: take the [] out", list[1]))
 	}
 	return errors.Join(append(causes, cmp.Or(misindented(text), err))...)
 }
