@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
 // Room has servers that can fail together, as they do when they share a switch or a power supply.
@@ -106,6 +107,11 @@ func (m *mistakes) checkRooms(v *Venue, names taken) {
 func (v *Venue) RoomRisks() (risks []string) {
 	controllers, origins, edges := v.servers()
 	needs := v.Topology().SharedKbps()
+	var witnesses []string
+	for _, w := range v.Witnesses() {
+		witnesses = append(witnesses, w.Node)
+	}
+	_, confirming := register.Quorums(len(witnesses))
 	for _, r := range v.Rooms {
 		risk := func(format string, args ...any) {
 			risks = append(risks, fmt.Sprintf("the loss of room %s would %s", r.Name, fmt.Sprintf(format, args...)))
@@ -113,6 +119,9 @@ func (v *Venue) RoomRisks() (risks []string) {
 		left := func(nodes []string) int { return len(slices.DeleteFunc(slices.Clone(nodes), r.Has)) }
 		if 2*left(controllers) <= len(controllers) {
 			risk("leave %d of %d controllers, which is no majority, so every fan would get the lowest rung. Spread them over three rooms", left(controllers), len(controllers))
+		} else if n := left(witnesses); n < confirming && n < len(witnesses)-1 { // three machines can spare none, with rooms or without
+			risk("leave %d of %d witnesses, too few to confirm a drain, so can-stop will refuse it. "+
+				"Put its controller and origin on one machine, and give a feed a host", n, len(witnesses))
 		}
 		if left(origins) == 0 {
 			risk("take every origin, so all video would stop. Put one in another room")
