@@ -63,7 +63,7 @@ links:
     id: 0 # 0 to 65535; plans and drains name the link by it, so it never changes
     kbps: 300000 # the rate on the wire towards the phones; a reload applies a change
     subnets: [10.20.0.0/22, "2001:db8::/64"] # the addresses of its phones
-    senders: 0 # how many send on it at a time, each with an equal part of kbps and of the phones; 0 is one, or above 2 Gbit/s one for each
+    senders: 0 # how many send on it at a time, each with an equal part of kbps and of the phones; 0 is one, or above 2 Gbit/s one for each, by its first kbps
   - { name: north-2, id: 1, kbps: 300000, subnets: [10.20.4.0/22, "2001:db8:4::/64"] }
   # With addresses in place of subnets, a link is an edge too, of that one link, on a machine of its own.
   # - { name: annex, id: 2, kbps: 300000, public: annex.watch.hall.example:443, address: annex.hall.example:7300, ops: annex.hall.example:7309 }

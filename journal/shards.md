@@ -19,6 +19,19 @@ Two faults of the records were found on the way. In the slot in which a rate was
 
 A drill found a third fault. Validation wanted room for 16 viewers in each shard, so edges refused a file that lowered the rate, and went on at the old one. Only `init` now checks a shard's size.
 
+## A change in their number
+
+The number first followed the rate at each reload. On real processes, with two of four edges reloaded from three senders to one, a link of 12 Mbit/s was granted 14.4 for as long as that lasted.
+With only the controllers and one edge reloaded, three fans in four had no grant, and two sound edges were emptied as unreachable.
+
+| Option | |
+|---|---|
+| A reload refuses another number | The edge would go on at a rate that has been lowered. Restarts in turn would mix the numbers all the same. |
+| The leader caps each shard at its own file's part | Not built. It would shorten the breach to the life of a grant, and leave fans on shards that the leader does not know. |
+| **`init` keeps the number that the nodes last had** | Chosen. A change of rate is a reload, as it was before shards. Another number takes `--change-senders`. |
+
+Nothing checks that the venue is then really stopped, and an `init` into a new folder knows no earlier number.
+
 ## One address
 
 Before a ticket has been seen, a connection first went to a shard by its address, and a stock player stayed there. A crowd behind one NAT would then have had one shard's handshakes and rate.

@@ -31,6 +31,8 @@ func (*venueCmd) Run() error {
 // sourceCopy, in the authority's folder, is the venue file that init was last given.
 const sourceCopy = "last-venue.yaml"
 
+const toChangeSenders = "To change that, run kestrel init once with --change-senders, and apply it with a stop of the whole venue"
+
 type initCmd struct {
 	Venue string `arg:"" type:"existingfile" help:"The venue file."`
 	Out   string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
@@ -42,6 +44,8 @@ type initCmd struct {
 	ExpireReplays bool `help:"Allow a lower max_replays or replays_mb, by which the origins delete replays."`
 	Unrevoke      bool `help:"Allow a name to leave revoked, by which its node can connect again."`
 	EndTickets    bool `help:"Allow --drop-old-roots while fans may hold tickets that open doors made under those roots."`
+	// ChangeSenders has no gain to measure. It is off because such a change breaks promise 1 in a venue that runs (journal/shards.md).
+	ChangeSenders bool `help:"Allow another number of senders on a link. Stop all edges and controllers before any is given the change."`
 	// Each of the rest is a step in making a stolen key worthless, with no gain to measure. They are off because tickets, cameras or
 	// nodes must then be renewed. Give them after a theft, or to retire a key (journal/bugs/s5-thief-stays.md).
 	NewTicketKey    bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
@@ -69,6 +73,14 @@ func (c *initCmd) Run() error {
 	last := node.LastVenue(v, c.Out)
 	if v.DateClosing(time.Now(), last); last == nil {
 		last, _ = venue.Parse(lastText) // with nothing to compare, init is how the folders are mended
+	}
+	if !c.ChangeSenders {
+		for _, note := range v.KeepSenders(last) {
+			fmt.Printf("Warning: %s. %s.\n", note, toChangeSenders)
+		}
+		if err := v.CheckSendersKept(last); err != nil {
+			return fmt.Errorf("%w. %s", err, toChangeSenders)
+		}
 	}
 	if err := c.checkLosses(last, v); err != nil {
 		return err

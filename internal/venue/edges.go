@@ -88,9 +88,7 @@ func (v *Venue) Topology() *topology.Topology {
 		if links[i] = topology.Own(l.ID, l.Kbps); l.Shared() {
 			links[i].Edges, links[i].Shared, links[i].Air = edges, true, plan.AirFrom(l.Air)
 		}
-		if len(l.Subnets) > 0 {
-			links[i].Senders = cmp.Or(l.Senders, topology.ShardsFor(l.Kbps))
-		}
+		links[i].Senders = l.senders()
 	}
 	rooms := make([][]plan.EdgeID, len(v.Rooms))
 	for i, r := range v.Rooms {
