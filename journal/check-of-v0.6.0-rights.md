@@ -13,7 +13,8 @@ Each of 22 blackouts, of one camera or all, had one fault before it and another 
 | Only the ticket's feeds and times | None of those parts was closed to its ticket. Stock clients got 10,140 refusals and 1,522 answers. | Held |
 | No draft reaches a fan or a list | | Held |
 
-The first two evenings judged only one camera's blackouts. Links had their own addresses. Shards, standbys and a guest's voucher were not aimed at, and the crowd was small.
+The first two evenings judged only the main camera's footage against blackouts. Three more followed the mends below, two of them on shared edges with a link of two senders: 15 more blackouts were confirmed, and none of 57,178 parts broke a promise.
+Standbys and a guest's voucher were not aimed at, and the crowd was small.
 
 ## By hand
 
