@@ -34,3 +34,25 @@ func TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testin
 		})
 	}
 }
+
+// Its phones were told to expect a long silence, and have little in hand. The other edges then get the time to take them.
+func TestAnEdgeThatHangsWhileItIsOverloadedStallsNobodyForLong(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-supply-13", "waited for") {
+		return
+	}
+	for _, atS := range []float64{14, 16, 17} {
+		_, gaps := playJudged(t, ringWithAGoal(), 0.3, func(w *world) {
+			w.at(12, func() { w.giveEdges(fullCores / 2) })
+			w.at(atS, func() {
+				w.giveEdges(0)
+				w.edges[1].pause()
+			})
+		})
+		for _, g := range gaps {
+			if g.ToS > atS && g.ToS-g.FromS > 1 {
+				t.Fatalf("after a hang at %v s, a fan waited for %.1f s: %+v", atS, g.ToS-g.FromS, g)
+			}
+		}
+	}
+}

@@ -80,13 +80,18 @@ func (w *world) giveEdges(cores float64) {
 	}
 }
 
-func TestEdgesThatLoseHalfOfTheirProcessorTimeStallNobodyAtAGoal(t *testing.T) {
-	t.Parallel()
+// ringWithAGoal is that ring, in which four fans in five tap a replay from 16 s on.
+func ringWithAGoal() *scenario.Scenario {
 	s := ring(6, 180, 16_000, 30)
 	for i := range 144 {
 		s.Events = append(s.Events, scenario.Event{AtS: 16 + float64(i)/48, Do: scenario.Watch, Viewer: i, Feed: "goal"})
 	}
-	w, gaps := playJudged(t, s, 0.3, func(w *world) { w.at(12, func() { w.giveEdges(fullCores / 2) }) })
+	return s
+}
+
+func TestEdgesThatLoseHalfOfTheirProcessorTimeStallNobodyAtAGoal(t *testing.T) {
+	t.Parallel()
+	w, gaps := playJudged(t, ringWithAGoal(), 0.3, func(w *world) { w.at(12, func() { w.giveEdges(fullCores / 2) }) })
 	if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 12 }); len(gaps) > 0 || !w.edges[0].worker.Governor.Thrifty() {
 		t.Errorf("there were %d waits: %+v", len(gaps), gaps[:min(3, len(gaps))])
 	}
@@ -108,5 +113,30 @@ func TestAnEdgeThatHangsWhileItIsThriftyStallsNobody(t *testing.T) {
 		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < atS }); len(gaps) > 0 {
 			t.Errorf("a hang at %v s cost %d waits: %+v", atS, len(gaps), gaps[:min(3, len(gaps))])
 		}
+	}
+}
+
+// Links that gave rungs back too readily would be overloaded anew at the top of each climb.
+//
+//suite:test full
+func TestALastingShortageOfProcessorTimeStallsNobodyOnceItHasBegun(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.3, 0.4, 0.6} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			s := ring(6, 180, 16_000, 192)
+			for i, f := range s.Feeds {
+				if f.Segments > 0 {
+					s.Feeds[i].Segments = 100 // the replay outlasts the evening
+				}
+			}
+			w, gaps := playJudged(t, s, 0.1, func(w *world) { w.at(12, func() { w.giveEdges(fullCores * share) }) })
+			if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 18 }); len(gaps) > 0 {
+				t.Errorf("in three minutes there were %d waits: %+v", len(gaps), gaps[:min(3, len(gaps))])
+			}
+			if !w.edges[0].worker.Governor.Thrifty() {
+				t.Error("it is not short")
+			}
+		})
 	}
 }

@@ -148,6 +148,29 @@ func TestOneLatePathIsToldNoLessThanItsFloor(t *testing.T) {
 	}
 }
 
+// Ten phones have become so slow that even their floors take more time than the radio has. Their buffers are full, and one then taps.
+func TestARadioThatIsShortTellsSettledPhonesTheirFloorsAndNoLess(t *testing.T) {
+	t.Parallel()
+	b := radioBench(t)
+	b.govern(10, 3)
+	var ears []*ear
+	for id := range plan.ViewerID(10) {
+		ears = append(ears, b.open(id))
+		ears[id].path.TellSolo(20_000)
+		ears[id].subscribe()
+	}
+	b.wait(4 * time.Second)
+	for _, e := range ears {
+		if s := e.status(); s.Ceiling != proto.CeilingAt(2) || s.Granted.Grant.Floor() != 2 {
+			t.Errorf("a ceiling is %v, with the grant %+v", s.Ceiling, s.Granted.Grant)
+		}
+	}
+	ears[9].tap("main", 0)
+	if b.wait(time.Second); ears[9].status().Ceiling >= proto.CeilingAt(2) || ears[8].status().Ceiling != proto.CeilingAt(2) {
+		t.Errorf("after the tap its ceiling is %v, and its neighbour's %v", ears[9].status().Ceiling, ears[8].status().Ceiling)
+	}
+}
+
 // The phone has roamed onto a busy radio, and lost no packet. Its own radio has no queue.
 func TestAPhoneWhoseRoundTripLeapsIsToldTheLowestRung(t *testing.T) {
 	t.Parallel()
