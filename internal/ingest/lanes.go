@@ -42,11 +42,15 @@ type lane struct {
 	sheds, lost bool // as last logged
 }
 
-// NewLanes starts them. They work until ctx ends, or Close.
+// NewLanes starts them. They work until ctx ends, or Close. A client that knows no ladder has no rates to shed by, and sends all tracks with the base.
 func (c *Client) NewLanes(ctx context.Context) *Lanes {
 	l := &Lanes{client: c, lanes: map[string]*lane{}}
 	l.life, l.end = context.WithCancel(ctx)
-	l.base = NewOutbox(ctx, l.putBase, c.Window())
+	put := l.putBase
+	if len(c.ladder) == 0 {
+		put = c.PutParcel
+	}
+	l.base = NewOutbox(ctx, put, c.Window())
 	return l
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -51,6 +52,7 @@ func (b *bottleneck) cross(r *http.Request) error {
 type hall struct {
 	t         *testing.T
 	began     time.Time
+	ladder    plan.Ladder   // as the clients know it
 	ways      []*bottleneck // by origin
 	roundTrip time.Duration
 	unwatched string
@@ -87,7 +89,7 @@ func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
 		return
 	}
 	_, _ = io.Copy(io.Discard, r.Body)
-	feed, tracks := media.ParseID(path[3]).Feed, strings.Split(query.Get("tracks"), ",")
+	feed, tracks := media.ParseID(path[3]).Feed, strings.Split(cmp.Or(query.Get("tracks"), "0,1,2,3,4,5"), ",")
 	if feed == "clip" {
 		h.calls = append(h.calls, path[4]+":"+query.Get("tracks"))
 		return
@@ -116,11 +118,11 @@ func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
 func newHall(t *testing.T, ways ...*bottleneck) *hall {
 	was := runtime.GOMAXPROCS(1) // the race detector can crash when two threads fire a bubble's timers at once
 	t.Cleanup(func() { runtime.GOMAXPROCS(was) })
-	return &hall{t: t, began: time.Now(), ways: ways, came: map[stored][]time.Duration{}}
+	return &hall{t: t, began: time.Now(), ladder: smallLadder, ways: ways, came: map[stored][]time.Duration{}}
 }
 
 func (h *hall) client() *Client {
-	v := &venue.Venue{Ladder: smallLadder, WindowSeconds: 60, WindowMB: 1024}
+	v := &venue.Venue{Ladder: h.ladder, WindowSeconds: 60, WindowMB: 1024}
 	for i := range h.ways {
 		v.Origins = append(v.Origins, venue.Origin{Name: fmt.Sprint("o", i), Address: fmt.Sprint("origin:", i)})
 	}
@@ -307,6 +309,15 @@ func TestNothingIsShedForAFarOriginATightUplinkOrAPause(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientThatKnowsNoLadderSendsEveryRung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(t, newBottleneck(0), newBottleneck(0))
+		h.ladder = nil
+		h.film(1, 3, nil)
+		h.wantAll(1, 3)
+	})
 }
 
 func TestARungThatDropsOutIsNotSentAndHoldsUpNoOther(t *testing.T) {
