@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
@@ -27,6 +28,8 @@ const (
 	reclaimAfter = 30 * time.Second
 	// settleTime is for a new take to reach the origins, and for a main encoder to reach ones that have been away.
 	settleTime = 3 * time.Second
+	// resumeTime is for a take to follow one that a blackout or a lift has ended. It begins at a key frame, and fans get it once a segment is whole.
+	resumeTime = 2*plan.SegmentTime + 2*transitTime
 	// keptSeqs reach back beyond the usual delay of fans.
 	keptSeqs = 3
 	askEvery = media.PartTime / 2
@@ -106,6 +109,7 @@ func (t *turns) watch(ctx context.Context) {
 		}
 		var why string
 		switch steady, _ = t.state(); {
+		case time.Since(air.Marked) < min(resumeTime, air.Silence+takeOverAfter): // that is why the take has ended, and no failure
 		case air.Known && air.Mine, sending && (!air.Known || time.Since(changed) < settleTime):
 		case air.Known && air.Silence <= takeOverAfter && sending:
 			t.log.Info("another encoder has the feed, so this one stands by")
