@@ -163,7 +163,7 @@ func (c *Cutter) beginSegment() bool {
 		if f.ends {
 			c.drop()
 		} else if c.whole && c.last != nil && len(f.Units) > 0 && tracks.Since(c.last.DTS, f.DTS) > c.period+keySlack && tracks.Since(lead.taken, f.DTS) <= longestStep {
-			c.Warn("a key frame is not followed by another 2 s later, so the feed has holes: set the key-frame interval to 2 s, and turn scene detection off", "picture", lead)
+			c.Warn("a key frame is not followed by another 2 s later, so the feed has holes: set the key-frame interval to 2 s, with closed GOPs, and turn scene detection off", "picture", lead)
 		}
 		if c.whole = c.whole && len(f.Units) > 0 && tracks.Since(lead.taken, f.DTS).Abs() <= longestStep; c.whole {
 			lead.taken = f.DTS
