@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,30 +23,33 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 )
 
-var (
-	// codecName is hidden from the library, which would refuse a camera for one config that it does not know.
-	codecName = regexp.MustCompile(`(?m)^a=rtpmap: *\d+ +`)
-	trackInfo = regexp.MustCompile(`url=([^;,]+)[^,]*;rtptime=(\d+)`)
-)
+var trackInfo = regexp.MustCompile(`url=([^;,]+)[^,]*;rtptime=(\d+)`)
 
 // Pull plays the camera of an rtsp or rtsps URL until it ends or stalls, or ctx ends.
 func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, session *depacket.Session) error {
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	var sdp []byte
 	var media []medium
 	var early held
+	digests := signer{user: source.User}
+	type dialer func(ctx context.Context, network, address string) (net.Conn, error)
+	guard := func(dial dialer) dialer {
+		return func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			return guarded{conn, withCRLF(stalls.Guard(conn, func() { hangUp(stall.Err) }))}, err
+		}
+	}
+	plain := &net.Dialer{Timeout: stall.Time}
+	secure := &tls.Dialer{NetDialer: plain, Config: &tls.Config{InsecureSkipVerify: true}} // cameras sign their own certificates
 	client := &gortsplib.Client{
 		Scheme: source.Scheme, Host: source.Host, Protocol: new(gortsplib.ProtocolTCP), ReadTimeout: time.Minute, UserAgent: "Kestrel",
-		TLSConfig:     &tls.Config{InsecureSkipVerify: true}, // cameras sign their own certificates
-		OnDecodeError: func(error) {}, OnPacketsLost: func(uint64) {},
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: stall.Time}).DialContext(ctx, network, address)
-			return guarded{conn, stalls.Guard(conn, func() { hangUp(stall.Err) })}, err
-		},
+		DialContext: guard(plain.DialContext), DialTLSContext: guard(secure.DialContext),
+		OnDecodeError: func(error) {}, OnPacketsLost: func(uint64) {}, OnRequest: digests.sign,
 		OnResponse: func(r *base.Response) {
-			if media == nil && len(r.Body) > 0 {
-				sdp, r.Body, r.Header["Content-Type"] = r.Body, codecName.ReplaceAll(r.Body, []byte("${0}x-")), base.HeaderValue{"application/sdp"}
+			if digests.hear(r); media == nil && r.StatusCode == base.StatusOK && len(r.Body) > 0 {
+				all, sdp := describe(session, string(r.Body))
+				media = slices.DeleteFunc(all, func(m medium) bool { return m.Track == nil })
+				r.Body, r.Header["Content-Type"] = []byte(sdp), base.HeaderValue{"application/sdp"}
 			}
 		},
 	}
@@ -55,14 +59,9 @@ func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, session *de
 	defer client.Close()
 	defer context.AfterFunc(ctx, client.Close)()
 	described, _, err := client.Describe((*base.URL)(source))
-	if err == nil {
-		media, err = describe(session, sdp, func(i int) bool { return described.Medias[i].IsBackChannel })
-	}
 	for i := 0; i < len(media) && err == nil; i++ {
 		m, medium := media[i], described.Medias[i]
-		if m.Track == nil {
-			continue
-		} else if _, err = client.Setup(described.BaseURL, medium, 0, 0); err == nil {
+		if _, err = signed(func() (*base.Response, error) { return client.Setup(described.BaseURL, medium, 0, 0) }); err == nil {
 			client.OnPacketRTCP(medium, func(p rtcp.Packet) { early.do(func() { m.RTCP(p) }) })
 			client.OnPacketRTP(medium, medium.Formats[0], func(p *rtp.Packet) {
 				early.do(func() {
@@ -75,7 +74,7 @@ func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, session *de
 	}
 	var playing *base.Response
 	if err == nil {
-		playing, err = client.Play(nil)
+		playing, err = signed(func() (*base.Response, error) { return client.Play(nil) })
 	}
 	if err == nil {
 		begin(media, strings.Join(playing.Header["RTP-Info"], ","))
@@ -94,14 +93,12 @@ func begin(media []medium, info string) {
 				starts[m.Track] = uint32(start)
 			}
 		}
-		if _, ok := starts[m.Track]; !ok && m.Track != nil {
+		if _, ok := starts[m.Track]; !ok {
 			return
 		}
 	}
 	for track, start := range starts {
-		if track != nil {
-			track.Begins(start)
-		}
+		track.Begins(start)
 	}
 }
 

@@ -37,7 +37,7 @@ type pushed struct {
 // Serve takes a camera that has signed in, from its first request until it ends.
 func Serve(camera io.ReadWriter, session *depacket.Session) (err error) {
 	p := &pushed{session: session, channels: map[int]medium{}}
-	for c := conn.NewConn(bufio.NewReaderSize(camera, 64<<10), camera); err == nil; {
+	for c := conn.NewConn(bufio.NewReader(withCRLF(camera)), camera); err == nil; {
 		var message any
 		message, err = c.Read()
 		switch m := message.(type) {
@@ -81,8 +81,8 @@ func (p *pushed) answer(c *conn.Conn, request *base.Request) (end error) {
 	case base.Announce:
 		if p.media != nil {
 			answer.StatusCode = base.StatusMethodNotValidInThisState
-		} else if p.media, end = describe(p.session, request.Body, func(int) bool { return false }); end != nil {
-			answer.StatusCode, end = base.StatusBadRequest, fmt.Errorf("the camera's SDP cannot be read: %w", end)
+		} else if p.media, _ = describe(p.session, string(request.Body)); p.media == nil {
+			answer.StatusCode, end = base.StatusBadRequest, errors.New("the camera's SDP has no media")
 		}
 	case base.Setup:
 		p.setUp(request, answer)

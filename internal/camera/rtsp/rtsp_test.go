@@ -2,6 +2,7 @@ package rtsp
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+	"github.com/icholy/digest"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/depacket"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
@@ -78,8 +80,43 @@ func FuzzServe(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, said string) { _, _, _ = push(said) }) // it must not panic
 }
 
-// By RTP-Info, the picture is 1 ms into the stream and the sound 10.
+// oddSDP has lines that are wrong or that the library refuses, and sound that is marked as if it were for the camera's loudspeaker.
+var oddSDP = strings.NewReplacer("v=0\r\n", "v=0\no=camera\nb=AS:lots\nm=data 0 udp klv\n", "a=control:one", "a=mid:video-1\na=control:one",
+	"a=control:three", "a=sendonly\na=control:three", "a=rtpmap:96", "a=rtpmap: 96").Replace(sdp)
+
+func TestACameraThatPushesMayHaveAnOddDescriptionAndEndItsLinesWithLF(t *testing.T) {
+	said := fmt.Sprintf("ANNOUNCE rtsp://hall/key RTSP/1.0\nCSeq: 1\ncontent-length: %d\n\n%s", len(oddSDP), oddSDP) +
+		strings.ReplaceAll(setUp("one", "/TCP;interleaved=0-1")+setUp("three", "/TCP;interleaved=2-3"), "\r", "")
+	if answers, got, err := push(said + "$\x08\x00\x03a\n\n" + packets); err != nil || len(got) != 2 || got[0].Track.Name != "H.264" || got[1].Track.Name != "AAC" {
+		t.Errorf("the camera gets %q, and gives %+v: %v", answers, got, err)
+	}
+}
+
+func TestAllButTheEndsOfAHeadersLinesPassesAsItIs(t *testing.T) {
+	const stream = "RTSP/1.0 200 OK\r\ncontent-length: 7\r\n\r\n$\x01\x00\x09\n\n\r" + "$\x00\x00\x03a\n\n" + "\x00\n"
+	if got, err := io.ReadAll(withCRLF(strings.NewReader(stream + "OPTIONS * RTSP/1.0\n\n"))); err != nil || string(got) != stream+"OPTIONS * RTSP/1.0\r\n\r\n" {
+		t.Errorf("got %q: %v", got, err)
+	}
+}
+
+// fetched is a camera's ways.
+type fetched struct {
+	sdp     string
+	qop     bool
+	renews  bool // its nonce, once it has been described
+	lineEnd string
+}
+
 func TestAFetchedCameraGetsADigestOfItsOwnAddressAndRelatesItsTracksByRTPInfo(t *testing.T) {
+	for name, camera := range map[string]fetched{
+		"plain": {}, "with a qop": {qop: true}, "with a new nonce": {qop: true, renews: true}, "with an odd description": {sdp: oddSDP}, "with LF": {lineEnd: "\n"},
+	} {
+		t.Run(name, camera.fetch)
+	}
+}
+
+// By RTP-Info, the picture is 1 ms into the stream and the sound 10.
+func (camera fetched) fetch(t *testing.T) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -94,18 +131,28 @@ func TestAFetchedCameraGetsADigestOfItsOwnAddressAndRelatesItsTracksByRTPInfo(t 
 		}
 		defer socket.Close()
 		c := conn.NewConn(bufio.NewReader(socket), socket)
+		count, nonce, fields := 0, "n", map[bool]string{true: `, algorithm="MD5", qop="auth"`}[camera.qop]
 		for r, err := c.ReadRequest(); err == nil; r, err = c.ReadRequest() {
 			answer := &base.Response{StatusCode: base.StatusOK, Header: base.Header{"CSeq": r.Header["CSeq"], "Session": {"1"}, "Transport": r.Header["Transport"]}}
-			digest := sum(sum("admin:hall:se same") + ":n:" + sum(fmt.Sprint(r.Method, ":", r.URL)))
+			var counted string
+			if given, err := digest.ParseCredentials(strings.Join(r.Header["Authorization"], "")); err == nil && camera.qop && given.Nonce == nonce {
+				count++
+				counted = fmt.Sprintf("%08x:%s:auth:", count, given.Cnonce)
+			}
+			signed := sum(sum("admin:hall:se same") + ":" + nonce + ":" + counted + sum(fmt.Sprint(r.Method, ":", r.URL)))
 			switch {
-			case !strings.HasPrefix(r.URL.String(), own) || !strings.Contains(fmt.Sprint(r.Header["Authorization"]), digest):
-				answer.StatusCode, answer.Header["WWW-Authenticate"] = base.StatusUnauthorized, base.HeaderValue{`Digest realm="hall", nonce="n"`}
+			case !strings.HasPrefix(r.URL.String(), own) || !strings.Contains(fmt.Sprint(r.Header["Authorization"]), signed):
+				answer.StatusCode, answer.Header["WWW-Authenticate"] = base.StatusUnauthorized, base.HeaderValue{`Digest realm="hall", nonce="` + nonce + `"` + fields}
 			case r.Method == base.Describe:
-				answer.Body = []byte(sdp)
+				if answer.Body = []byte(cmp.Or(camera.sdp, sdp)); camera.renews {
+					count, nonce = 0, "m"
+				}
 			case r.Method == base.Play:
 				answer.Header["RTP-Info"] = base.HeaderValue{fmt.Sprintf("url=%s/one;seq=1;rtptime=0,url=%[1]s/three;rtptime=0", own)}
 			}
-			if _ = c.WriteResponse(answer); r.Method == base.Play {
+			text, _ := answer.Marshal()
+			header, body, _ := strings.Cut(string(text), "\r\n\r\n")
+			if fmt.Fprint(socket, strings.ReplaceAll(header+"\r\n\r\n", "\r\n", cmp.Or(camera.lineEnd, "\r\n")), body); r.Method == base.Play {
 				socket.Write([]byte(packets))
 				return
 			}
