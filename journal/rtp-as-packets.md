@@ -8,7 +8,7 @@ Now gortsplib or pion gives RTP to `depacket`, which makes whole pictures with s
 - **The library does not read the codecs' descriptions.** One config that it does not know would cost the whole camera. Its depacketizers are used directly.
 - **Its server is not used.** It wants the listener, whose strangers `push` limits before they have shown a key. Its message layer is.
 
-Lost are the codecs that only ffmpeg unpacked: H.263, Theora, raw video, Vorbis and AMR.
+Some codecs are unpacked only by ffmpeg, such as H.263, Theora, raw video, Vorbis and AMR. At first they were lost. Now [a relay](check-of-v0.6.0-encoders.md) hands it their packets.
 
 ## Why the camera did not get smaller
 

@@ -63,6 +63,7 @@ func TestEachCodecOfRTPPlays(t *testing.T) {
 		{"mjpeg -huffman 0 -pix_fmt yuvj420p", "pcm_mulaw -ar 8000"}, {"libvpx -deadline realtime -lag-in-frames 0", "g722 -ar 16000"},
 		{"libvpx-vp9 -deadline realtime -lag-in-frames 0 -strict experimental", "mp2"}, {"mpeg2video -q:v 2", "libmp3lame"},
 		{h264, "g726le -ar 8000 -b:a 32k"}, {h264, "g726 -ar 8000 -b:a 24k"}, {h264, "pcm_s16be"}, {h264, "libspeex -ar 16000"},
+		{"h263p -q:v 2", "aac"}, {"libtheora -q:v 8", "pcm_alaw -ar 8000"}, {"rawvideo -pix_fmt uyvy422", "libopus"}, {h264, "libvorbis"}, // which ffmpeg unpacks
 	} {
 		t.Run(codecs[0][:7]+" "+codecs[1], func(t *testing.T) {
 			t.Parallel()

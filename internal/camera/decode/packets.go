@@ -23,7 +23,10 @@ func (d *Decoder) RTP(ctx context.Context, receive func(context.Context, *depack
 		_ = stream.CloseWithError(err) // which never fails
 		streamed <- err
 	}()
-	err := receive(ctx, &depacket.Session{
+	relay := &depacket.Relay{Mark: d.Facts.Marks.Add, Read: func(url string) error {
+		return d.Input(ctx, []string{"-correct_ts_overflow", "0", "-rtsp_transport", "tcp", "-i", url}) // or a slower clock seems to have wrapped
+	}}
+	session := &depacket.Session{
 		Stream: toStream, Now: time.Now, Related: func() { d.Facts.Related.Store(true) },
 		Take: func(p tracks.Packet) error {
 			for _, other := range all[1:] {
@@ -31,7 +34,11 @@ func (d *Decoder) RTP(ctx context.Context, receive func(context.Context, *depack
 			}
 			return all[0].Take(p)
 		},
-	})
+	}
+	if !d.Passes { // which needs the pictures as they come
+		session.Relay = relay
+	}
+	err := cmp.Or(receive(ctx, session), relay.Close())
 	_ = toStream.Close()
 	for _, receiver := range all {
 		err = cmp.Or(err, receiver.Close())

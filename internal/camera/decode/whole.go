@@ -146,6 +146,7 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && a.reopens(a.url)
 	var said stated
 	var count int
+	var madeUp bool
 	return func(e entry, picture Frame) {
 		discarded = discarded && e.format.untagged() // they stand only for the opening pictures
 		if count++; count == 1 {
@@ -172,7 +173,8 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 		}
 		picture.Format, picture.Stamp, picture.Mute = tags.formatOf(e), e.stamp-said.delay, !a.hasSound
 		picture.SoundTrails = a.hasSound && a.fetched && opened.container == "mov"
-		if a.retagged = a.retagged || tags.changed; count > a.passed {
+		madeUp = count == 1 && e.stamp == 0 && opened.container == "rtsp" || madeUp && e.secondField // ffmpeg loses the first one's stamp, however late that is
+		if a.retagged = a.retagged || tags.changed; count > a.passed && !madeUp {
 			a.passed = count
 			send(ctx, a.Pictures, picture)
 		}

@@ -8,7 +8,9 @@
 package depacket
 
 import (
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +38,8 @@ type Session struct {
 	// Related is called when the reports have moved the stamps of a track that has begun.
 	Related func()
 	Now     func() time.Time
+	// Relay, unless nil, gets all packets in place of Take if any track's codec is unknown.
+	Relay *Relay
 
 	mu     sync.Mutex
 	tracks []*Track
@@ -46,6 +50,7 @@ type Session struct {
 type Track struct {
 	session *Session
 	format
+	sdp string // its lines
 
 	seen   bool
 	rtp    uint32 // the last RTP time
@@ -67,6 +72,12 @@ func (s *Session) Add(kind string, payloadType uint8, rtpmap, fmtp string) *Trac
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &Track{session: s, format: formatOf(kind, payloadType, rtpmap, fmtp)}
+	t.sdp = fmt.Sprintf("m=%s 0 RTP/AVP %d\r\n", kind, payloadType)
+	for _, line := range [][2]string{{"rtpmap", rtpmap}, {"fmtp", fmtp}} {
+		if line[1] != "" {
+			t.sdp += fmt.Sprintf("a=%s:%d %s\r\n", line[0], payloadType, line[1])
+		}
+	}
 	for _, other := range append(s.tracks, t) {
 		if other.IsPicture() == t.IsPicture() {
 			t.Number++
@@ -152,6 +163,13 @@ func (t *Track) RTP(p *rtp.Packet) error {
 		t.begin(at)
 	}
 	stamp := max(0, at+t.offset)
+	if s.relays() {
+		if t.unheard && t.IsPicture() && t.Number == 1 {
+			s.Relay.Mark(timeline.Mark{Stamp: stamp, Filmed: t.zero.Add(at)})
+		}
+		t.unheard = false
+		return s.Relay.send(s.tracks, slices.Index(s.tracks, t), *p, stamp)
+	}
 	if t.pending.Damaged = t.pending.Damaged || lost; t.pending.Stamp != stamp { // some cameras mark no picture's end
 		if err := t.flush(); err != nil {
 			return err
@@ -177,6 +195,12 @@ func (t *Track) RTP(p *rtp.Packet) error {
 		return t.flush()
 	}
 	return nil
+}
+
+// relays is false for a session with MPEG-TS, which is a source by itself.
+func (s *Session) relays() bool {
+	return s.Relay != nil && slices.ContainsFunc(s.tracks, func(t *Track) bool { return t.Codec == unknownPicture || t.Codec == unknownSound }) &&
+		!slices.ContainsFunc(s.tracks, func(t *Track) bool { return t.unpack == nil })
 }
 
 // begin places a track by when its first packet has come, if nothing better has.

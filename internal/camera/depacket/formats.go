@@ -44,9 +44,12 @@ type format struct {
 	finish func([]byte) []byte
 }
 
+const unknownPicture, unknownSound = "V_UNKNOWN", "A_UNKNOWN"
+
 // staticTypes are those of RFC 3551.
 var staticTypes = map[uint8]string{
-	0: "PCMU/8000", 8: "PCMA/8000", 9: "G722/8000", 10: "L16/44100/2", 11: "L16/44100", 14: "MPA/90000", 26: "JPEG/90000", 32: "MPV/90000", 33: "MP2T/90000",
+	0: "PCMU/8000", 3: "GSM/8000", 4: "G723/8000", 8: "PCMA/8000", 9: "G722/8000", 10: "L16/44100/2", 11: "L16/44100", 12: "QCELP/8000",
+	14: "MPA/90000", 18: "G729/8000", 26: "JPEG/90000", 32: "MPV/90000", 33: "MP2T/90000",
 }
 
 // parameters are those of an fmtp line.
@@ -112,7 +115,7 @@ func one(d interface {
 }
 
 func (f *format) picture(given parameters) {
-	switch f.Codec = "V_UNKNOWN"; f.Name {
+	switch f.Codec = unknownPicture; f.Name {
 	case "H264":
 		f.Name, f.Codec = "H.264", matroska.H264
 		f.withUnits(many(&rtph264.Decoder{PacketizationMode: 1}), given["sprop-parameter-sets"], func(header byte) (parameters, slice, key bool) {
@@ -192,7 +195,7 @@ func (f *format) withUnits(unpack func(*rtp.Packet) [][]byte, described string, 
 
 func (f *format) sound(given parameters) {
 	const alaw, mulaw, g726, g722, speex = 6, 7, 0x45, 0x28f, 0xa109
-	switch f.Codec = "A_UNKNOWN"; f.Name {
+	switch f.Codec = unknownSound; f.Name {
 	case "MPEG4-GENERIC":
 		f.aac(given.config())
 		f.unpack = many(&rtpmpeg4audio.Decoder{
