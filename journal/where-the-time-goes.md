@@ -36,6 +36,43 @@ The three edges were within 15% of each other, so no machine is the tail. The sh
 
 So on one machine the edges are busy, and then they queue: for each second that their threads ran, they waited 0.4 to 0.8 s for a core. Each needs less to do, and must do less still when it is short. Nothing waits for a disk, and no picture waits for a plan.
 
+## The second table
+
+`f25ef082`, with shedding, and `a861d372` (old), in turn on one virtual machine of 32 AMD EPYC cores. The hall is the same, and these are all six runs. The rows from the wait's 99% down give both builds, and the others only the new one.
+
+| | The limit | Seed 21 | Seed 22 | Seed 23 |
+|---|---|---|---|---|
+| The host withheld | 0 | 2.2% | 0.07% | 8.8% |
+| **Wait, ms: half / 90% / 99% / last** | **12 / 17 / 24 / 44** | **38 / 70 / 144 / 415** | **34 / 68 / 221 / 1,631** | **61 / 243 / 752 / 2,083** |
+| From the tap to the request | 0 | 1 / 4 / 34 / 349 | 1 / 3 / 32 / 756 | 1 / 18 / 154 / 919 |
+| Until the first part is whole | 12 / 17 / 24 / 44 | 36 / 66 / 124 / 319 | 33 / 63 / 183 / 1,631 | 53 / 141 / 360 / 1,294 |
+| Until that plays | 0 | 0 / 0 / 0 / 94 | 0 / 0 / 0 / 68 | 0 / 0 / 2 / 896 |
+| Stalls after that | 0 | 0 / 0 / 0 / 200 | 0 / 0 / 0 / 524 | 0 / 33 / 555 / 2,037 |
+| A live part, from filmed to published | | 8 / 15 / 31 / 119 | 8 / 13 / 22 / 66 | 9 / 19 / 43 / 105 |
+| A plan, from its solve to each edge | About 5 | 72 / 166 / 285 / 366 | 63 / 93 / 257 / 388 | 103 / 265 / 426 / 545 |
+| Of which the solve | | 12 / 17 / 27 / 33 | 12 / 16 / 26 / 46 | 13 / 18 / 28 / 41 |
+| And the commit | 2 | 7 / 11 / 25 / 44 | 7 / 9 / 13 / 21 | 9 / 18 / 34 / 73 |
+| The crowd's cores: computing / in the kernel / queued | | 6.4 / 2.6 / 5.8 | 6.3 / 2.4 / 3.3 | 6.1 / 2.9 / 9.7 |
+| The same when the queue was longest | | 5.6 / 3.1 / 18.8 | 8.5 / 2.7 / 19.1 | 5.3 / 2.9 / 22.3 |
+| One controller's | | 0.28 / 0.12 / 0.38 | 0.28 / 0.12 / 0.38 | 0.28 / 0.12 / 0.41 |
+| One origin's | | 0.11 / 0.07 / 0.43 | 0.11 / 0.07 / 0.41 | 0.11 / 0.08 / 0.51 |
+| Cores idle for a disk | | 0.05% | 0.03% | 0.10% |
+| The slowest 387: at the edge's death / in a rush of taps / neither | | 146 / 3 / 238 | 304 / 76 / 7 | 320 / 67 / 0 |
+| **Wait's 99%, s: old, new** | **0.024** | **17.347, 0.144** | **0.111, 0.221** | **1.974, 0.752** |
+| The same for viewings that the fault struck | | 28.341, 0.145 | 0.136, 0.304 | 2.366, 0.949 |
+| Quality | 1 | 0.472, 0.919 | 0.930, 0.927 | 0.868, 0.902 |
+| Stalls over 1 s | 0 | 33,056, 0 | 0, 0 | 1,699, 56 |
+| Median live delay, s | | 3.24, 2.48 | 2.49, 2.48 | 2.49, 2.48 |
+| Edges' cores for each Gbit/s | 0.09 to 0.14 | 1.44, 0.580 | 0.503, 0.576 | 0.559, 0.566 |
+| Core-seconds that the host withheld | 0 | 607, 127 | 4, 4 | 411, 502 |
+| Cores busy, on average | | 87%, 74% | 67%, 72% | 73%, 75% |
+| Seconds that the machine fell behind | 0 | 167, 9 | It kept up, 3 | 40, 38 |
+| Promises | | Old: 5 broken, and a buffer held over 6 s. New: all held. | All held in both. | Old: 5 broken. New: 5 broken by one steady wait, by our judge alone. |
+
+**On the idle host the new build was worse**: it waited twice as long, and its edges took 14% more processor time (seed 22, one pair). On a host that withheld about as much from both, it waited 0.75 s against 1.97 s (seed 23), while seed 21 compares two hosts more than two builds.
+Twice the limit is 48 ms, and the best run took three times that: nearly all of it is the fetch of the first part, which takes three times its limit even at the median.
+At its worst the crowd has up to 19 threads queued for a core even on the idle host, so these runs cannot say how much of the tail is the product's. The edges' own rows of cores were not recorded.
+
 ## Past the limits
 
 | Pushed | What gave way |
