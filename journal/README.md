@@ -167,6 +167,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The check of changed tests for v0.6.0](check-of-v0.6.0-tests.md): the link's, the drill's, eight marked simulations, and those that are gone.
 - [The check of drains and revocations for v0.6.0](check-of-v0.6.0-control.md): an upgrade, random faults, two finds with no majority, and the tests that changed.
 - [The check of levels, rooms and shards for v0.6.0](check-of-v0.6.0-rooms.md): two drills, an old store, reloads, three finds, and the checks that changed.
+- [The check of shortages for v0.6.0](check-of-v0.6.0-short.md): the squeeze on new seeds, faults during one, a narrow uplink, and the tests that changed.
 - [The check of rights for v0.6.0](check-of-v0.6.0-rights.md): blackouts and tickets under faults, six finds, and the tests that changed.
 - [Where the documents disagreed](contradictions.md): 25 contradictions of v0.5.2, and which remain.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
