@@ -76,6 +76,8 @@ Packets are now marked for Wi-Fi's video class. The simulator's radio has no cla
 | Their wait p99, mean, s, and quality | 0.315, 0.843 | 0.293, 0.840 |
 | Seeds 73201 on, stopped after 64 | Not run | 4 |
 
+222 random wired evenings (`any-night`, from seeds 74001 and 75001, at `2764ef85`) broke no promise by either judge, and had 4 long stalls in all. The 400 that were asked for were not reached.
+
 | Benches that the rules were chosen on | Before | After |
 |---|---|---|
 | The 70 hard radios, twice each: broke promise 5 | 53 of 140 | 23 to 29 with nearly the final constants |
