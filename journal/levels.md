@@ -62,8 +62,10 @@ The aim is 50 ms at p99 for 400,000. **The median meets it, and the p99 does not
 | 400,000 | 1 | Yes | 32 | 348 | 954; 238 | |
 | 100,000 on 2,500 radios | 3 | Yes | 21 | 110 | 70; 110 | 0.54 s |
 
+Later, on an idle machine with eight cores for each of three controllers, and with tallies, 400,000 viewers took 26 ms at the median and **125 ms** at p99, in one run. The worst slot of the rush waited 114 ms for batches. The leader took 2.6 GB, and its death left a gap of 0.54 s.
+
 - **The edges' own steps are not in those figures.** An edge with 12,500 viewers takes 12 ms to make its batch and 12 to follow a plan, of which the demand and the deal are a fifth. It does that for one worker after another (`BenchmarkRadios` in `core/link`).
-- **The slowest slots** mostly wait for batches or to send, while the solve stays short. With tallies, the leader marks its heap for 0.4 to 0.6 s in every three, and the four cores are never idle. It has not been run with cores of its own.
+- **The slowest slots** mostly wait for batches or to send, while the solve stays short. With tallies, the leader marks its heap for 0.4 to 0.6 s in every three, and the four cores are never idle.
   Encoding the ledger in runs, so that no long copy could hold the collector up, changed nothing (the commit "counter: encode a ledger's fans in runs").
 - **The night's report is what breaks next.** With 400,000 fans' tallies the leader has 2.3 GB, and reading its ledger takes 5 s. Metrics no longer wait for that. But each controller still encodes its whole ledger for each other every 15 s, which was not run at that size. It has to be cut by viewer, and exchanged as changes.
 - **The status** copies every viewer, in runs that hold the lock for a millisecond. With three controllers on four cores, some calls of `/metrics` failed.

@@ -73,6 +73,25 @@ So on one machine the edges are busy, and then they queue: for each second that 
 Twice the limit is 48 ms, and the best run took three times that: nearly all of it is the fetch of the first part, which takes three times its limit even at the median.
 At its worst the crowd has up to 19 threads queued for a core even on the idle host, so these runs cannot say how much of the tail is the product's. The edges' own rows of cores were not recorded.
 
+## On Wi-Fi
+
+`wifi-hall`, with 9,000 seats on 240 radios: `a861d372` (old) and `75ca6c53` in turn on one machine of 32 cores. These are all six runs, by the independent referee. The machine fell behind at times in each.
+
+| Old, new | Seed 21 | Seed 22 | Seed 23 |
+|---|---|---|---|
+| Wait's 99%, s | **0.572, 0.880** | 0.555, 0.394 | 0.456, 0.369 |
+| Quality | **0.910, 0.835** | **0.908, 0.864** | 0.912, 0.911 |
+| Stalls over 1 s | **18, 181** | 41, 7 | 47, 1 |
+| Steady waits over 1 s | **4, 136** | 0, 3 | 9, 0 |
+| Segments two rungs under fair | **0, 21,307** | **0, 8,358** | 0, 3 |
+| Edges' cores for each Gbit/s | 0.561, 0.611 | 0.560, 0.597 | 0.568, 0.578 |
+| Core-seconds that the host withheld | 18, 23 | 12, 11 | 5, 3 |
+
+**The new build lost quality in two runs of three, and that is not traced.** The low rungs began at about 147 s, 11 s after the killed edge had returned. Our judge broke promise 5 in all six runs.
+An edge that gives way by slack when it need not, and radios' levels while their links move back, are both guesses.
+
+Seed 21 was played again at `b97f4855` on another machine, and did not show it: a wait of 0.312 s, quality 0.915, one long stall, and by our judge 58 segments under fair, the first of them on one radio at about 30 s.
+
 ## Past the limits
 
 | Pushed | What gave way |
