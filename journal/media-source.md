@@ -142,3 +142,12 @@ to 2 s further back than its aim, and catches up within about 20 s. The one that
 ```sh
 go test ./lab/demo -run '^$' -bench . -benchtime 5x -timeout 0 -live-delay 0.6 -footage "$PWD/match.mp4"
 ```
+
+## Room in the script
+
+The fan page's script stood at 49,999 of its 50,000 compressed bytes. A fifth of it was `@noble/curves`, a library for any curve, of which the page needs one.
+
+| | Bytes saved | |
+|---|---|---|
+| Load the panel of links on demand | 540 | Not kept (d80fddf5) |
+| **`@noble/ed25519`, by the same author** | 5,350 | A check takes 2.3 to 2.8 ms in Node, against 2.1 to 2.5. The first check and signature together take 53 to 60 ms, against 86 to 104. |

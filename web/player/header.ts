@@ -1,9 +1,8 @@
 // The signed header of a part, as in internal/core/media/part.go. WebCrypto would need HTTPS and cannot start a hash in the
 // middle of a segment, so the hashes come from a library.
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { equalBytes } from "@noble/curves/utils.js";
 import { _SHA256 } from "@noble/hashes/sha2.js";
 import { Malformed, Reader } from "./coder";
+import * as ed25519 from "./ed25519";
 import {
   ALL_SIDES,
   FIRST_SOUND,
@@ -39,6 +38,8 @@ export interface Header extends Rendition {
 }
 
 export const endsSegment = ({ index, cadence }: Header) => index === partsOf(cadence) - 1;
+
+const equalBytes = (a: Uint8Array, b: Uint8Array) => a.length === b.length && a.every((byte, i) => byte === b[i]);
 
 const body = (signed: Uint8Array) => signed.subarray(0, -SIGNATURE_BYTES);
 

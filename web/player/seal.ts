@@ -1,7 +1,7 @@
 // Tickets that are written SECRET~JWT.KEY, and the seals of reports, as in ticket.go and seal.go of internal/core/proto.
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { MAC_BYTES, toBase64URL } from "./coder";
+import * as ed25519 from "./ed25519";
 import { Report, SECRET_END } from "./generated";
 import type { LinkID } from "./plan";
 

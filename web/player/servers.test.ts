@@ -1,7 +1,7 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Edge, Venue } from "./discovery";
+import * as ed25519 from "./ed25519";
 import { Edges } from "./servers";
 import { Viewer } from "./viewer";
 

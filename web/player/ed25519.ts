@@ -1,0 +1,7 @@
+// Signatures. WebCrypto would need HTTPS, and would make every check asynchronous.
+import { hashes } from "@noble/ed25519";
+import { sha512 } from "@noble/hashes/sha2.js";
+
+hashes.sha512 = sha512;
+
+export { getPublicKey, sign, verify } from "@noble/ed25519";
