@@ -85,6 +85,9 @@ feeds:
   - name: main
     title: Main camera # what fans see
     restricted: false # true keeps it, and its angle of every replay, from any ticket that does not name it (docs/rights.md)
+    # This camera's own delay, from 0.3 to 6 seconds; 0 is the venue's. Under 0.6 its encoder makes shorter parts, which cost the
+    # edges more (docs/video-in.md). A reload tells the screens, and the encoder needs a restart to change its parts.
+    live_delay_s: 0
     host: encoder.hall.example # the machine that encodes it; leave it out, and the playbook installs no encoder for it
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
     # to push, with the key that `kestrel camera-key` prints. Only the encoders are given it, so it may hold a password.

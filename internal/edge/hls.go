@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
@@ -65,7 +66,10 @@ func (l *link) AwaitSides(r *http.Request, id plan.ViewerID, rate plan.Kbps, byt
 }
 
 // LiveDelay implements hlsserver.Link.
-func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }
+func (l *link) LiveDelay(camera string, c media.Cadence) time.Duration {
+	v := l.node.Venue()
+	return max(cmp.Or(v.DelayOf(camera), v.LiveDelay()), proto.LeastDelay(c))
+}
 
 // Standing implements hlsserver.Link.
 func (l *link) Standing(id plan.ViewerID) stock.Standing {

@@ -1,8 +1,10 @@
 package venue
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/text/language"
 
@@ -25,6 +27,21 @@ var Encoders = []string{"libx264", "h264_nvenc", "h264_qsv", "h264_vaapi"}
 
 // Sources is its Source, and then any more.
 func (f Feed) Sources() []string { return append([]string{f.Source}, f.MoreSources...) }
+
+// DelayOf is a camera's own delay, and 0 if it has the venue's.
+func (v *Venue) DelayOf(camera string) time.Duration {
+	for i := range v.Feeds {
+		if v.Feeds[i].Name == camera {
+			return duration(v.Feeds[i].LiveDelaySeconds)
+		}
+	}
+	return 0
+}
+
+// Cadence has the parts that its delay needs. The usual ones suit any delay of the whole venue.
+func (f Feed) Cadence() media.Cadence {
+	return proto.CadenceFor(cmp.Or(duration(f.LiveDelaySeconds), proto.LeastLiveDelay))
+}
 
 // AllSounds has at least one.
 func (f Feed) AllSounds() []Sound {

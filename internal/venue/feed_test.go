@@ -37,3 +37,14 @@ func TestOnlyEncodersAreGivenAFeedsFurtherSources(t *testing.T) {
 		t.Errorf("others get %v", v.For(Needs{}).Feeds)
 	}
 }
+
+func TestAFeedsOwnDelayIsCheckedAndSetsItsParts(t *testing.T) {
+	for seconds, parts := range map[float64]int{0: 10, 0.3: 40, 0.45: 20, 0.6: 10, 6: 10, 0.29: 0, -1: 0, 6.1: 0, 300: 0, 0.0001: 0} {
+		var m mistakes
+		f := Feed{Name: "main", LiveDelaySeconds: seconds}
+		m.checkFeeds([]Feed{f}, Default().Ladder)
+		if refused := strings.Contains(fmt.Sprint(m), "feeds[0].live_delay_s"); refused != (parts == 0) || !refused && f.Cadence().Parts() != parts {
+			t.Errorf("%v s gives %d parts and %v, want %d", seconds, f.Cadence().Parts(), m, parts)
+		}
+	}
+}

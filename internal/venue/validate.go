@@ -20,7 +20,8 @@ func (v *Venue) Validate() error {
 	m.checkDoors(v.Doors)
 	m.checkFeeds(v.Feeds, v.Ladder)
 	if delay := v.LiveDelay(); delay < proto.LeastLiveDelay || delay > proto.MostBuffer {
-		m.add("live_delay_s", "is %v, want %v to %v", v.LiveDelaySeconds, proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds())
+		m.add("live_delay_s", "is %v, want %v to %v; a feed's own may be as low as %v", v.LiveDelaySeconds,
+			proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds(), proto.LeastFeedDelay.Seconds())
 	}
 	if !slices.Contains([]int{25, 30, 50, 60}, v.FrameRate) {
 		m.add("frame_rate", "is %d, want 25, 30, 50 or 60", v.FrameRate)
@@ -125,6 +126,9 @@ func (m *mistakes) checkFeeds(feeds []Feed, ladder plan.Ladder) {
 			m.add(fmt.Sprintf("feeds[%d].delay_ms", i), "is %d, want 0 to 10000", f.DelayMs)
 		}
 		key := fmt.Sprintf("feeds[%d].", i)
+		if delay := duration(f.LiveDelaySeconds); f.LiveDelaySeconds != 0 && (delay < proto.LeastFeedDelay || delay > proto.MostBuffer) {
+			m.add(key+"live_delay_s", "is %v, want %v to %v, or 0 for the venue's", f.LiveDelaySeconds, proto.LeastFeedDelay.Seconds(), proto.MostBuffer.Seconds())
+		}
 		m.checkSound(key+"sound_track", key+"sound_channels", Sound{Track: f.SoundTrack, Channels: f.SoundChannels})
 		m.checkTracks(key, f, ladder)
 	}

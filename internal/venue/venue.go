@@ -97,7 +97,11 @@ func (v *Venue) DateBounds(now time.Time, last *Venue) {
 
 // LiveDelay is LiveDelaySeconds as a duration.
 func (v *Venue) LiveDelay() time.Duration {
-	return time.Duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds) * float64(time.Second)).Round(time.Millisecond)
+	return duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds))
+}
+
+func duration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
 }
 
 // CacheBytes is the most video that a link of some rate holds. Where each fan watches something else, a link is at any time in the middle
@@ -147,6 +151,8 @@ type Feed struct {
 	Preset string `yaml:"preset,omitempty"`               // x264's; empty picks one by the machine's cores
 	// Restricted keeps it, and all cuts of it, from any ticket that does not name it.
 	Restricted bool `yaml:"restricted,omitempty"`
+	// LiveDelaySeconds, unless it is 0, takes the place of the venue's. The length of the feed's parts follows from it.
+	LiveDelaySeconds float64 `yaml:"live_delay_s,omitempty"`
 	// SourceKind is LiveSource or RecordedSource, for a URL whose protocol carries both. If it is empty, the source must show which it is.
 	SourceKind string `yaml:"source_kind,omitempty"`
 	// SourceFPS is how many pictures a second a source with no time stamps has. If it is 0, that is measured.

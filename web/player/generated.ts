@@ -297,6 +297,7 @@ export const Status = c.message(
       end: c.upTo(53687091200),
       endAt: c.millis,
       oldest: c.upTo(1073741824),
+      delay: c.millis,
     }),
     statements: c.list(2, c.blob(2048)),
     missing: c.list(5, c.record({ seq: c.upTo(1073741824), rungs: c.upTo(1073741823) })),

@@ -75,7 +75,16 @@ function onCamera(t: TestContext) {
     const start = (player: Player) => (page.player = player);
     const playback = new Playback(page.video as unknown as HTMLVideoElement, { start, goOn() {}, rest() {} });
     playback.start(cue);
-    const word = { take: 1, kind: Kind.Live, cadence: 0, start: 0, oldest: 0, end: page.ms / 200, endAt: now() };
+    const word = {
+      take: 1,
+      kind: Kind.Live,
+      cadence: 0,
+      start: 0,
+      oldest: 0,
+      delay: 0,
+      end: page.ms / 200,
+      endAt: now(),
+    };
     playback.heard(heard ? word : NO_FEED, 2.5 * SECOND);
     return playback;
   };

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -26,9 +27,30 @@ const (
 	OverloadedQuiet = plan.GrantLife - plan.Slot - 3*RepairTime/2
 	// MostBuffer is the furthest ahead that a phone wishes for any part at full speed, and that a link believes a deadline.
 	MostBuffer = 3 * plan.SegmentTime
-	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a usual part to film, one to send, and one to spare.
-	LeastLiveDelay = 600 * time.Millisecond
+	// LeastLiveDelay is the lowest setting of the whole venue's delay behind the camera, and LeastFeedDelay that of one feed's.
+	LeastLiveDelay, LeastFeedDelay = 600 * time.Millisecond, 300 * time.Millisecond
 )
+
+// LeastDelay is the nearest to the camera that a take can be played: a part to film, one to send, and a lost packet to repair.
+func LeastDelay(c media.Cadence) time.Duration { return max(2*c.PartTime()+RepairTime, LeastFeedDelay) }
+
+// Playable raises a feed's own delay to what its take allows, whose encoder may not know of the setting. No setting stays none.
+func Playable(setting time.Duration, c media.Cadence) time.Duration {
+	if setting == 0 {
+		return 0
+	}
+	return max(setting, LeastDelay(c))
+}
+
+// CadenceFor has the longest parts that allow a delay, since each part costs every viewer a write and a signature to check.
+func CadenceFor(delay time.Duration) media.Cadence {
+	for _, c := range []media.Cadence{media.Usual, 20} {
+		if LeastDelay(c) <= delay {
+			return c
+		}
+	}
+	return 40
+}
 
 // Quiet is the longest that the link which sent a status may then write nothing to the path. An overloaded link's time goes on writes, so it
 // spares itself most of those that would bring no video. It makes next to none if the phone's grant is mostly on another link, or if it is Swamped.

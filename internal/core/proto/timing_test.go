@@ -78,3 +78,17 @@ func TestNoSleepOfAPhoneMakesAGrantSeemYounger(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedHasTheLongestPartsThatItsDelayAllows(t *testing.T) {
+	const ms = time.Millisecond
+	for delay, part := range map[time.Duration]time.Duration{
+		proto.LeastFeedDelay: 50 * ms, 399 * ms: 50 * ms, 400 * ms: 100 * ms, 599 * ms: 100 * ms, proto.LeastLiveDelay: 200 * ms, proto.MostBuffer: 200 * ms,
+	} {
+		if c := proto.CadenceFor(delay); c.PartTime() != part || proto.Playable(delay, c) != delay {
+			t.Errorf("a delay of %v has parts of %v, and plays at %v", delay, c.PartTime(), proto.Playable(delay, c))
+		}
+	}
+	if got := proto.Playable(proto.LeastFeedDelay, media.Usual); got != proto.LeastLiveDelay {
+		t.Errorf("an encoder that still makes the usual parts is played at %v", got)
+	}
+}

@@ -29,6 +29,7 @@ type News struct {
 type feeds struct {
 	*directory.Directory
 	ladder   plan.Ladder
+	delayOf  func(camera string) time.Duration
 	edges    map[media.ID]*edge
 	informed bool
 	// now is the latest time that it has been told.
@@ -153,6 +154,9 @@ func (f *feeds) Feed(name string) proto.Feed {
 		feed.End = min(e.end, e.In(f.now-e.filmedFrom))
 		feed.EndAt = e.filmedFrom + e.Time(feed.End)
 		feed.Oldest = take.Oldest()
+		if f.delayOf != nil {
+			feed.Delay = proto.Playable(f.delayOf(take.Feed), e.Cadence)
+		}
 	}
 	return feed
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Names []string
 	// MaxBytes bounds the video that is held. With up to fewFeeds in use, three fifths of it do.
 	MaxBytes int
+	// DelayOf, unless it is nil, gives a camera's own delay by its short name, or 0 if it has the venue's.
+	DelayOf func(camera string) time.Duration
 }
 
 // Request subscribes to a segment's parts from one on. The answer is each of them in order, or a refusal.
@@ -130,7 +132,7 @@ func New(config Config) *Relay {
 	return &Relay{
 		config: config, segments: map[media.Ref]*segment{}, allowances: map[int]*rate.Limiter{},
 		challenges: challenges{answers: map[plan.LinkID][]*proto.Attestation{}},
-		feeds:      feeds{Directory: directory.New(), ladder: config.Ladder, edges: map[media.ID]*edge{}},
+		feeds:      feeds{Directory: directory.New(), ladder: config.Ladder, delayOf: config.DelayOf, edges: map[media.ID]*edge{}},
 		sources:    sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
 }

@@ -75,7 +75,7 @@ const advanceEvery = 2 * time.Millisecond
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
-	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
+	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1, DelayOf: c.delayOf}), c.acceptChild
 	c.server.Ladder = n.Venue().Ladder
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
 	c.files.withdrawals = saved.New(filepath.Join(n.DataDir, withdrawalsFile), c.restoreWithdrawals, c.saveWithdrawals)
@@ -279,6 +279,8 @@ func (c *Cache) Deaf() bool {
 	deaf, _ := c.Trouble()
 	return deaf || !c.Informed()
 }
+
+func (c *Cache) delayOf(camera string) time.Duration { return c.node.Venue().DelayOf(camera) }
 
 // Feed implements link.Store.
 func (c *Cache) Feed(name string) proto.Feed {

@@ -115,7 +115,8 @@ type Link interface {
 	Standing(plan.ViewerID) stock.Standing
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
 	SenderChange() SenderChange
-	LiveDelay() time.Duration
+	// LiveDelay is how far behind a camera screens should be, for a take of some cadence.
+	LiveDelay(camera string, c media.Cadence) time.Duration
 	// SideParts fetches a segment of a side track, and returns what there is of it. It tells whether more may come.
 	SideParts(media.Ref) (_ []*media.Part, expected bool)
 	// AwaitSides waits until a viewer's allowance for side tracks, which suits one of some rate, has covered the answer to a request.

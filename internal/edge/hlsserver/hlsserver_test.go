@@ -97,7 +97,7 @@ func (m *model) SenderChange() SenderChange {
 	return m.change
 }
 
-func (*model) LiveDelay() time.Duration { return time.Second }
+func (*model) LiveDelay(string, media.Cadence) time.Duration { return time.Second }
 
 func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d stock.Download) error {
 	m.last, m.served = d, append(m.served, d.Ref)

@@ -177,7 +177,7 @@ func (s *Server) media(c call) hls.Media {
 		m.Suffix, m.InitURI = ".vtt", ""
 	}
 	if m.Count > 0 && l.Kind != media.Replay {
-		m.HoldBack = s.link.LiveDelay()
+		m.HoldBack = s.link.LiveDelay(c.feed.Feed, m.Cadence)
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
 		} else if change := s.link.SenderChange(); c.URL.Query().Has(steered) && change.settling() {

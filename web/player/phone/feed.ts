@@ -5,7 +5,7 @@ import { type Duration, div } from "../plan";
 
 export type Feed = Status["feed"];
 
-export const NO_FEED: Feed = { take: 0, kind: 0, cadence: 0, start: 0, end: 0, endAt: 0, oldest: 0 };
+export const NO_FEED: Feed = { take: 0, kind: 0, cadence: 0, start: 0, end: 0, endAt: 0, oldest: 0, delay: 0 };
 
 export const frontOf = (feed: Feed) => seqOf(feed.end, feed.cadence);
 

@@ -113,7 +113,7 @@ func (s *Subscription) resolve(now time.Duration, store Store, liveDelay time.Du
 		if !Startable(now, feed) {
 			return false
 		}
-		feed.Start = feed.StartAt(now, liveDelay+s.behind)
+		feed.Start = feed.StartAt(now, feed.DelayOr(liveDelay)+s.behind)
 		s.Tapped = feed
 	}
 	s.Take, s.start = s.Tapped.Take, s.Tapped.Start

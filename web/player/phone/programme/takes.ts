@@ -150,6 +150,7 @@ export class Takes {
       end,
       endAt: Math.min(endAt, endedBy),
       oldest: s.oldest,
+      delay: 0,
     };
   }
 
