@@ -26,25 +26,25 @@ func (b *bench) busyRow() row {
 	return r
 }
 
-// carry runs the wire at a rate, and returns how many paths were carrying video at the end.
-func (r row) carry(kbps plan.Kbps, span time.Duration) (carrying int) {
+// carry runs the wire at a rate, and returns how many paths were carrying video, on average and at most.
+func (r row) carry(kbps plan.Kbps, span time.Duration) (mean float64, most int) {
 	for passed := time.Duration(0); passed < span; passed += ms {
 		if passed%link.TickEvery == 0 {
 			r[0].bench.wait(link.TickEvery)
 		}
-		sharing := 0
-		carrying = 0
+		sharing, carrying := 0, 0
 		for _, e := range r {
 			sharing += min(e.unacked, 1)
 			if e.unacked > 1000 {
 				carrying++
 			}
 		}
+		mean, most = mean+float64(carrying)/float64(span/ms), max(most, carrying)
 		for _, e := range r {
 			e.unacked = max(0, e.unacked-min(rowPathKbps, kbps/plan.Kbps(max(1, sharing))).Payload().Bytes(ms))
 		}
 	}
-	return carrying
+	return mean, most
 }
 
 // If all forty were drawn in, a tap would get only an equal share of the wire.
@@ -53,8 +53,8 @@ func TestAWireThatSagsDrawsInNoMorePaths(t *testing.T) {
 	b := newBench(t)
 	r := b.busyRow()
 	r.carry(benchKbps/4, 3*time.Second)
-	if paths := r.carry(benchKbps/4, time.Second); paths < 2 || paths > 11 {
-		t.Errorf("%d paths share a wire that 2 would fill", paths)
+	if mean, most := r.carry(benchKbps/4, time.Second); mean < 2 || most > 11 {
+		t.Errorf("%.1f paths share a wire that 2 would fill, and at times %d", mean, most)
 	}
 }
 
