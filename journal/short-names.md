@@ -35,3 +35,13 @@ Our first rule was wider: no short name unless the lead has its own. That also t
 The narrower one failed 1 of 1,500, seed 578, in which an origin with an empty disk used a name again. There the judge demanded the fault itself: that every settled angle has its short name. It now demands that such an angle does not.
 
 `TestAnAnglesShortNameFollowsItsReplays`, `TestAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay`
+
+## A call that outlives its answer
+
+`TestAShortNameOnlyHoldsItsReplayWhileNoRunningNodeCanKnowOfAnother` failed in one run of three of the whole suite, and in none of 288 by itself. We first took it for a stale word from one origin that hid the replay at an edge, which was wrong.
+With random pauses of up to 120 ms in the edge's reading of news, it failed 5 times in 350, and a trace showed the replay as withdrawn. It was a loss.
+
+A withdrawal goes on calling an absent origin for 8 s after its caller has the other's answer. Here the origin returned, the operator withdrew the rival and offered the held replay again, and only then did the first call arrive. It found no rival, and deleted the replay.
+An operator's word that a replay is a play of its own now refuses any call that came from a short name.
+
+`TestALateCallForAShortNameSparesAReplayThatHasBeenOfferedSince`

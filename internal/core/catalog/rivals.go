@@ -145,7 +145,7 @@ func (c *Catalog) RefreshClaims(name media.ID, unsure bool) bool {
 func (c *Catalog) HasFreshClaims(now time.Time) bool { return c.log.Fresh(now) }
 
 // WithdrawUnsure is Withdraw for a full name that its caller has found by a short one, without hearing every origin. It may come late, to
-// the very origin that has the rival.
+// the very origin that has the rival, and after the operator has looked at both and kept this one.
 func (c *Catalog) WithdrawUnsure(now time.Time, id media.ID) ([]media.ID, error) {
 	t := c.find(id)
 	if t == nil {
@@ -154,6 +154,8 @@ func (c *Catalog) WithdrawUnsure(now time.Time, id media.ID) ([]media.ID, error)
 	}
 	isRival := func(other *take) bool { return other != t && other.isUnsettled() && !t.SameCut(other.Description) }
 	switch unknown := c.unknownRivals(id.Feed); {
+	case isKept(t) && t.Hold == media.Cleared:
+		return nil, refuseForFullName(t)
 	case !t.isUnsettled():
 	case c.held(t):
 		return nil, nil
@@ -167,10 +169,14 @@ func (c *Catalog) WithdrawUnsure(now time.Time, id media.ID) ([]media.ID, error)
 	return c.Withdraw(now, id)
 }
 
+func refuseForFullName(t *take) error {
+	return refuse(ErrConflict, "nothing was withdrawn: an origin that is away may have another %s: use the full name %v", t.Feed, t.ID())
+}
+
 // holdInstead also withdraws a take of the name that nobody has made. Edges pass that on, and so any twin is held too (twins.go).
 func (c *Catalog) holdInstead(now time.Time, t *take) error {
 	if t.Hold == media.Cleared {
-		return refuse(ErrConflict, "nothing was withdrawn: an origin that is away may have another %s: use the full name %v", t.Feed, t.ID())
+		return refuseForFullName(t)
 	}
 	c.learn(now, media.Description{Feed: t.Feed, Take: max(1, t.Take^media.MaxTake), Kind: media.Replay, Removal: media.Withdrawn})
 	c.raise(t, media.Description{Hold: media.Held})

@@ -63,6 +63,24 @@ func TestLastWeeksWithdrawalOnlyHoldsTonightsCutOfTheSameRequest(t *testing.T) {
 	wantOffered(t, c, link, true, tonight)
 }
 
+// The call goes on for seconds after its caller has had the other origin's answer.
+func TestALateCallForAShortNameSparesAReplayThatHasBeenOfferedSince(t *testing.T) {
+	meant, _ := twin(1, now.AddDate(0, 0, -7))
+	other, _ := twin(2, now)
+	meant.Merge(media.Description{Removal: media.Withdrawn})
+	h := newHall()
+	c := h.start(other)
+	link := linkOf(c)
+	meet(t, c, meant)
+	_, _ = c.Edit(other.ID(), media.Description{})
+	c.RefreshClaims(other.ID(), true)
+	h.call(c, "c0", "c1", "c2")
+	if removed, err := c.WithdrawUnsure(now, other.ID()); !errors.Is(err, ErrConflict) {
+		t.Errorf("it withdrew %v: %v", removed, err)
+	}
+	wantOffered(t, c, link, true, other)
+}
+
 func TestAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
 	at := media.InstantOf(now)
 	for _, filmed := range []media.Instant{at.Add(media.PartTime / 2), at.Add(time.Hour), at.Add(-time.Hour), media.Undated} {
