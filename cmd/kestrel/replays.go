@@ -42,6 +42,9 @@ func (c *replaysCmd) Run(ctx context.Context) error {
 			} else if r.Fault != "" {
 				fmt.Fprintf(os.Stderr, "warning: fans cannot get %s: %s\n", r.FullName, r.Fault)
 			}
+			if r.ThinMs > 0 {
+				fmt.Fprintf(os.Stderr, "warning: %v of %s lacks its top rungs, which it gains only if the camera's encoder still has them\n", time.Duration(r.ThinMs)*time.Millisecond, r.FullName)
+			}
 			for _, twin := range r.Twins {
 				fmt.Fprintf(os.Stderr, "note: %s was cut twice. Its other take is %s\n", r.FullName, twin)
 			}

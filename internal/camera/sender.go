@@ -52,8 +52,9 @@ type outbox interface {
 }
 
 // startSender begins a new take. Only the sender that has numbered, dated and doubted a take's parts knows how to go on with it.
+// It outlasts ctx, until stop has sent what it holds.
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
-	return senderTo(ctx, client, feed, newTake(ctx, client, feed.Name))
+	return senderTo(ctx, client, feed, newTake(context.WithoutCancel(ctx), client, feed.Name))
 }
 
 func senderTo(ctx context.Context, client *ingest.Client, feed ingest.Feed, out outbox) *sender {

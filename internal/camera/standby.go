@@ -92,7 +92,7 @@ func (t *turns) state() (steady time.Duration, sending bool) {
 
 func (t *turns) watch(ctx context.Context) {
 	defer close(t.watched)
-	defer t.stop(0)
+	defer t.stop(ingest.StopTime)
 	var changed, failed time.Time // when it last began or stopped, and when no origin last answered
 	for known := time.Now(); sleep.For(ctx, askEvery); {
 		steady, sending := t.state()
@@ -135,7 +135,7 @@ func (t *turns) takeOver(ctx context.Context, since time.Time) {
 	t.stop(0)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	ctx, t.end = context.WithCancel(ctx)
+	ctx, t.end = context.WithCancel(context.WithoutCancel(ctx))
 	t.out = t.begin(ctx)
 	for _, p := range t.kept {
 		if !p.Feed.Began.Before(since) {

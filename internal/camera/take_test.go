@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -38,6 +39,24 @@ func TestEachSenderHasATakeOfItsOwn(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestASenderDeliversWhatItHoldsAfterItsContextHasEnded(t *testing.T) {
+	r := publishing(t)
+	client := r.ClientOf(r.Venue, node.EncoderFolder)
+	ctx, stop := context.WithCancel(t.Context())
+	s := startSender(ctx, client, ingest.Feed{Name: "main"})
+	stop()
+	for range media.Parts {
+		rig.Must(t, s.send(onePart(), time.Now()))
+	}
+	s.stop()
+	rig.Eventually(t, func() error {
+		if feeds, err := client.Feeds(t.Context()); len(feeds) != 1 || len(feeds[0].Seqs) != 1 {
+			return fmt.Errorf("the origins have %+v: %w", feeds, err)
+		}
+		return nil
+	})
 }
 
 func TestANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) {

@@ -132,6 +132,8 @@ type Status struct {
 	LengthMs int64         `json:"length_ms,omitempty"`
 	Retitled media.Instant `json:"retitled,omitempty"`
 	Earlier  bool          `json:"earlier,omitempty"`
+	// ThinMs is how much of it lacks some of its camera's rungs. A cut gains those that the encoder still has.
+	ThinMs int64 `json:"thin_ms,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
 	// Camera is the title of the camera that a replay was cut from.

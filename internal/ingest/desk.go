@@ -42,6 +42,8 @@ type Listed struct {
 	SavedOn []string `json:"saved_on"`
 	// Fault, unless it is empty, says why fans cannot get it from any origin that has answered.
 	Fault string `json:"fault,omitempty"`
+	// ThinMs is as in a Status, on the origin that has most of its rungs. In a list of replays it is that of the angle which lacks most.
+	ThinMs int64 `json:"thin_ms,omitempty"`
 	// Held says that it may be a play that was withdrawn under the same name. It is kept from fans until it is offered or withdrawn.
 	Held bool `json:"held,omitempty"`
 	// Draft is as in a Status.
@@ -157,6 +159,9 @@ func (l *Listed) add(s Status, origin string, saved bool) {
 	}
 	l.approved = l.approved || s.Approved
 	l.Unapproved = (l.Unapproved || s.Unapproved) && !l.approved
+	if len(l.SavedOn) == 0 || saved && s.ThinMs < l.ThinMs {
+		l.ThinMs = s.ThinMs
+	}
 	if saved {
 		l.SavedOn = append(l.SavedOn, origin)
 	}

@@ -30,8 +30,18 @@ type Lanes struct {
 	lanes  map[string]*lane
 	queues []*shed.Queue // of the lanes
 	held   *Parcel       // one that waits for the next part, while the origins gather
-	closed bool
+	feed   string
+	// closed says that the base has all gone, and spare that each rung has too, to some origin. idle is nil until Close.
+	closed, spare bool
+	idle          *time.Timer
 }
+
+const (
+	// StopTime is the longest that a stopping encoder sends what it holds. systemd allows it 30 s.
+	StopTime = 20 * time.Second
+	// stopSilence is how long it waits for any origin to take a part of the base, and stopTries how often a lane's call may then fail in a row.
+	stopSilence, stopTries = 2 * time.Second, 3
+)
 
 // lane has the higher rungs for one origin.
 type lane struct {
@@ -50,7 +60,15 @@ func (c *Client) NewLanes(ctx context.Context) *Lanes {
 	if len(c.ladder) == 0 {
 		put = c.PutParcel
 	}
-	l.base = NewOutbox(ctx, put, c.Window())
+	l.base = NewOutbox(l.life, func(ctx context.Context, p Parcel) error {
+		err := put(ctx, p)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err == nil {
+			l.taken()
+		}
+		return err
+	}, c.Window())
 	return l
 }
 
@@ -58,7 +76,7 @@ func (c *Client) NewLanes(ctx context.Context) *Lanes {
 func (l *Lanes) Post(p Parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.held != nil && l.held.Seq == p.Seq {
+	if l.feed = p.Feed.Name; l.held != nil && l.held.Seq == p.Seq {
 		p, l.held = p.including(*l.held), nil
 	}
 	l.release()
@@ -95,22 +113,44 @@ func (l *Lanes) release() {
 // OnAir is Outbox.OnAir, of the base.
 func (l *Lanes) OnAir() <-chan struct{} { return l.base.OnAir() }
 
-// Close returns once the base is delivered, and the higher rungs are too or have had the time of one call.
+// Close sends all that is held, for up to StopTime, and logs what no origin has by then. It does not wait for origins that take nothing.
 func (l *Lanes) Close() {
+	defer l.end()
+	defer time.AfterFunc(StopTime, l.end).Stop()
 	l.mu.Lock()
 	l.release()
+	l.idle = time.AfterFunc(stopSilence, l.end)
 	l.mu.Unlock()
+	defer l.idle.Stop()
 	l.base.Close()
 	l.mu.Lock()
 	l.closed = true
+	l.taken()
 	for _, to := range l.lanes {
 		to.wake()
 	}
 	l.mu.Unlock()
-	defer l.end()
-	defer time.AfterFunc(callTime, l.end).Stop()
 	for _, to := range l.lanes {
 		<-to.done
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, lost := range shed.UnsentBy(l.queues) {
+		slog.Error("footage has lost its top rungs, and so has any cut of it", "feed", l.feed, "seq", lost.Seq, "rungs", lost.Rungs.String(), "why", "the encoder has stopped")
+	}
+}
+
+// taken gives lanes that are being closed more time, since an origin has just taken something. It needs the lock.
+func (l *Lanes) taken() {
+	switch {
+	case l.idle == nil:
+	case !l.closed:
+		l.idle.Reset(stopSilence)
+	case len(shed.UnsentBy(l.queues)) > 0:
+		l.idle.Reset(callTime)
+	case !l.spare:
+		l.spare = true
+		l.idle.Reset(grace)
 	}
 }
 
@@ -198,7 +238,7 @@ func (to *lane) wake() {
 
 func (l *Lanes) deliver(to *lane) {
 	defer close(to.done)
-	for l.life.Err() == nil {
+	for failures := 0; l.life.Err() == nil; {
 		l.mu.Lock()
 		to.queue.Beside(time.Now(), l.queues)
 		call, due := to.queue.Next(time.Now(), l.closed)
@@ -206,10 +246,13 @@ func (l *Lanes) deliver(to *lane) {
 		l.mu.Unlock()
 		listed := slices.ContainsFunc(l.client.origins(), func(other venue.Origin) bool { return other.Name == o.Name })
 		if due && listed && l.put(to, o, call) {
+			failures = 0
 			continue
 		}
 		if closed {
-			return
+			if failures++; !due || !listed || failures == stopTries {
+				return
+			}
 		}
 		var again <-chan time.Time
 		if !empty && listed {
@@ -232,7 +275,9 @@ func (l *Lanes) put(to *lane, o venue.Origin, call shed.Call) (settled bool) {
 	defer l.mu.Unlock()
 	switch refusal, refused := errors.AsType[*Refusal](err); {
 	case err == nil:
-		to.queue.Taken(time.Now(), call)
+		if to.queue.Taken(time.Now(), call); l.closed {
+			l.taken()
+		}
 	case Gone(err), refused && refusal.Status == http.StatusNotFound: // if the take goes on, its base declares it again
 		to.queue.Forget(call.ID)
 	case refused && refusal.Status == http.StatusPreconditionFailed:

@@ -88,7 +88,7 @@ func mergeLists(lists []said[takes], removed takes) []Listed {
 	leads = slices.DeleteFunc(leads, func(m *merged) bool { return isAngle[m] })
 	for _, m := range leads {
 		for _, angle := range anglesOf[m.FullName] {
-			m.Angles = append(m.Angles, angle.FullName)
+			m.Angles, m.ThinMs = append(m.Angles, angle.FullName), max(m.ThinMs, angle.ThinMs)
 			m.SavedOn = slices.DeleteFunc(m.SavedOn, func(origin string) bool { return !slices.Contains(angle.SavedOn, origin) })
 		}
 		m.Angles = slices.Compact(slices.Sorted(slices.Values(m.Angles)))

@@ -1,10 +1,12 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -359,4 +361,62 @@ func TestAReplayThatFansMayBeWatchingGoesToAShortOriginLowestRungsFirst(t *testi
 			}
 		})
 	}
+}
+
+// stopShort films behind one uplink of some rate for two origins, and stops. It returns how long that took, and what was logged as lost.
+func stopShort(t *testing.T, kbps int64, seqs int) (h *hall, took time.Duration, lost map[string]bool) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewJSONHandler(&log, &slog.HandlerOptions{Level: slog.LevelError})))
+	uplink := newBottleneck(0)
+	uplink.kbps.Store(kbps)
+	h = newHall(t, uplink, uplink)
+	h.film(1, seqs, nil)
+	lost = map[string]bool{}
+	for lines := json.NewDecoder(&log); lines.More(); {
+		var line struct {
+			Seq   int
+			Rungs string
+		}
+		if err := lines.Decode(&line); err != nil {
+			t.Fatal(err)
+		}
+		for rung := range strings.SplitSeq(line.Rungs, ",") {
+			lost[fmt.Sprint(line.Seq, "/", rung)] = true
+		}
+	}
+	return h, time.Since(h.began) - filmedAt(seqs, 0) - time.Second, lost
+}
+
+func TestAnEncoderThatStopsSendsWhatItHoldsAndLogsJustWhatIsLost(t *testing.T) {
+	const seqs = 10
+	for kbps, losesSome := range map[int64]bool{2200: false, 700: true} { // the first has no time to send each rung to both origins
+		synctest.Test(t, func(t *testing.T) {
+			h, took, lost := stopShort(t, kbps, seqs)
+			if took > StopTime || len(lost) > 0 != losesSome {
+				t.Errorf("at %d kbit/s it stopped in %v, and lost %v", kbps, took, lost)
+			}
+			for n := range seqs * len(smallLadder) {
+				seq, rung := n%seqs, n/seqs
+				missing := h.lateness(0, seq, media.Track(rung)) == time.Hour
+				if missing != lost[fmt.Sprint(seq, "/", rung)] || missing && rung < 3 {
+					t.Errorf("at %d kbit/s, rung %d of seq %d is missing: %v. Logged: %v", kbps, rung, seq, missing, lost)
+				}
+			}
+		})
+	}
+}
+
+func TestAnEncoderDoesNotWaitToStopForOriginsThatTakeNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(t, newBottleneck(0))
+		h.roundTrip = 7 * time.Second
+		c := h.client()
+		defer c.Close()
+		out := c.NewLanes(t.Context())
+		out.Post(Parcel{Feed: Feed{Name: "0"}, Parts: []Part{slices.Repeat(Part{{1}}, len(smallLadder))}})
+		if out.Close(); time.Since(h.began) > stopSilence {
+			t.Errorf("it took %v", time.Since(h.began))
+		}
+	})
 }

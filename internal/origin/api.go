@@ -304,6 +304,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.CutFrom, status.Answered = s.Try().From, s.Try().Answered
 		status.Withdrawn, status.Draft = s.Removal == media.Withdrawn, s.IsDraft()
 		status.Unapproved, status.Approved = s.Review == media.Unapproved, s.Review == media.Approved
+		status.ThinMs = min(int64(s.Thin)*plan.SegmentTime.Milliseconds(), status.LengthMs)
 	}
 	if s.IsDraft() {
 		status.Fault = "its upload has not been finished"

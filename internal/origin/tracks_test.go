@@ -207,6 +207,9 @@ func TestACutOfShedFootagePlaysAtOnceAndGainsItsRungsWhenTheyAreFilledIn(t *test
 	_, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", FirstSeq: new(0), Seconds: 4})
 	rig.Must(t, err)
 	wantTracks(t, l, "goal", 1, base)
+	if all, err := r.Client(node.OperatorFolder).Replays(t.Context()); err != nil || all[0].ThinMs != 4000 {
+		t.Errorf("it is listed as %+v: %v", all, err)
+	}
 	rig.Must(t, putTracks(t, c, withSound, 0, media.TracksOf(1)))
 	wantTracks(t, l, "goal", 0, base|media.TracksOf(1))
 	rig.Must(t, putTracks(t, c, withSound, 0, media.TracksOf(2)))
@@ -216,7 +219,7 @@ func TestACutOfShedFootagePlaysAtOnceAndGainsItsRungsWhenTheyAreFilledIn(t *test
 	}
 	waitFor(t, "it is saved again", func() bool {
 		s, _ := r.Client(node.OperatorFolder).Find(t.Context(), "goal")
-		return len(s.SavedOn) == 1
+		return len(s.SavedOn) == 1 && s.ThinMs == 0
 	})
 	r.Stop("o0")
 	r.Start("o0", origin.Run)

@@ -161,6 +161,8 @@ export interface ListedReplay {
   earlier?: boolean;
   /** Why fans cannot get it, if it is damaged. */
   fault?: string;
+  /** How much of it lacks its top rungs. */
+  thin_ms?: number;
   /** It may be a play that was withdrawn, and is kept from fans until it is offered. */
   held?: boolean;
   unapproved?: boolean;

@@ -72,6 +72,7 @@ class Row {
     this.replay = replay;
     const facts = [replay.name, seconds(replay.length_ms), dateOf(replay.created)];
     facts.push(replay.saved_on.length ? `on ${replay.saved_on.join(" and ")}` : "not saved whole");
+    if (replay.thin_ms) facts.push(`${seconds(replay.thin_ms)} without its top rungs`);
     const why = whyNotOffered(replay);
     if (why) facts.push(why);
     say(this.title, replay.title || replay.name, why ? "dim" : "");

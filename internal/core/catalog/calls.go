@@ -304,6 +304,8 @@ type Status struct {
 	Seqs    []int
 	// Saved says that it is a replay, and whole on the disk.
 	Saved bool
+	// Thin counts a replay's seqs that lack some of its rungs.
+	Thin int
 	// NotCurrent says that it is kept from edges, for the reason of ErrNotCurrent.
 	NotCurrent bool
 	// Newest is when a live take's newest part was published, by any origin. It is zero if there is none.
@@ -344,6 +346,11 @@ func (c *Catalog) status(t *take) Status {
 		s.Review = media.Approved
 	}
 	s.Seqs = t.heldSeqs()
+	for _, seq := range s.Seqs {
+		if isReplay(t) && t.Tracks(nil)&^t.sets[seq].Whole() != 0 {
+			s.Thin++
+		}
+	}
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
 		s.Partial, s.Lost, s.LostAt, s.CountedAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.countedAt, t.pace.Slow()

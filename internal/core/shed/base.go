@@ -17,7 +17,7 @@ func (q *Queue) Short() bool {
 
 // Beside takes in the camera's queues for all origins, which may include this one.
 func (q *Queue) Beside(now time.Time, all []*Queue) {
-	q.elsewhere = 0
+	q.all, q.elsewhere = all, 0
 	for _, other := range all {
 		if other != q && other.heard(now) {
 			q.elsewhere = max(q.elsewhere, other.top)

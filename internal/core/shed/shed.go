@@ -51,9 +51,11 @@ type seq struct {
 	top    plan.Rung // the highest that is live in it
 	filmed [plan.MaxRungs]int
 	sent   [plan.MaxRungs]int
-	bytes  [plan.MaxRungs]int
-	posted []time.Time // by part
-	resent bool
+	// offered is how many parts of each rung have been in a call since the camera stopped.
+	offered [plan.MaxRungs]int
+	bytes   [plan.MaxRungs]int
+	posted  []time.Time // by part
+	resent  bool
 }
 
 func (s *seq) owes(rung plan.Rung) bool { return s.sent[rung] < len(s.Rungs[rung]) }
@@ -61,7 +63,8 @@ func (s *seq) owes(rung plan.Rung) bool { return s.sent[rung] < len(s.Rungs[rung
 // Queue is one camera's, for one origin. It has one call under way at a time, and is not safe for concurrent use.
 type Queue struct {
 	pace
-	seqs []*seq // in the order of filming
+	seqs []*seq   // in the order of filming
+	all  []*Queue // see Beside
 }
 
 // New returns a queue in which every rung is live.
@@ -171,6 +174,11 @@ func (q *Queue) Next(now time.Time, flush bool) (_ Call, ok bool) {
 	q.review(now)
 	open := q.open(now)
 	if flush {
+		if s, rung := q.nextUnsent(); s != nil {
+			c := s.call(now, rung, rung, q.mostBytes())
+			s.offered[rung] = c.First + len(c.Parts)
+			return c, true
+		}
 		open = q.ladder.Top()
 	} else if q.gathers && q.usual > mostTolerance/2 { // it has no time for calls other than the base's
 		open = 0
