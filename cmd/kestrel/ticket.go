@@ -17,9 +17,10 @@ type ticketCmd struct {
 	Authority string        `required:"" type:"existingdir" placeholder:"DIR" help:"The folder authority that kestrel init made."`
 	Life      time.Duration `default:"12h" help:"How long they are good."`
 	Feeds     []string      `placeholder:"FEED" help:"All that they open: cameras, replays, '*' for all that is not restricted, or '*replays'. Each may have a time, as in tunnel@20:45/21:00. Default: '*'."`
+	Walk      bool          `xor:"kind" help:"Write them for the walk test, whose results then go to the console."`
 	// For keeps the key from the player's first link too, a gain with no figure. It is off because such a ticket opens no page, and its player is offered
 	// no spare until its link drains. Set it for a stock player whose link may be stolen (journal/bugs/n-security-9-stock-player-sent-on.md).
-	For *plan.EdgeID `placeholder:"ID" help:"Write them for stock HLS players, to be good only at the edge with this id."`
+	For *plan.EdgeID `xor:"kind" placeholder:"ID" help:"Write them for stock HLS players, to be good only at the edge with this id."`
 }
 
 func (c *ticketCmd) Run() error {
@@ -37,9 +38,12 @@ func (c *ticketCmd) Run() error {
 	}
 	for _, subject := range subjects {
 		var ticket string
-		if c.For != nil {
+		switch {
+		case c.For != nil:
 			ticket, err = authority.StockTicket(subject, c.Life, *c.For, feeds...)
-		} else {
+		case c.Walk:
+			ticket, err = authority.WalkTicket(subject, c.Life, feeds...)
+		default:
 			ticket, err = authority.Ticket(subject, c.Life, feeds...)
 		}
 		if err != nil {

@@ -130,6 +130,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
+	group.Go(func() error { e.tellHeard(running); return nil })
 	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearClaims); return nil })
 	go paceCollector(running, e.phones, e.thrifty)
 	select {

@@ -20,12 +20,14 @@ const picturesPercent, picturesBurstBytes = 2, 16 << 10
 // answerHeadBytes is about what HTTP and TLS add to an answer.
 const answerHeadBytes = 256
 
-// site is all that a link serves without a ticket: the fan page, the player library and discovery.
+// site is all that a link serves without a ticket: the fan page, the walk test, the player library and discovery.
 func (l *link) site(mountLists func(*http.ServeMux), servePicture http.HandlerFunc) *http.ServeMux {
 	files, lists := http.NewServeMux(), http.NewServeMux()
 	files.Handle("/", web.Bundle("fan"))
 	files.HandleFunc("/v1/logo", l.serveLogo)
 	files.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
+	files.Handle("/walk/", http.StripPrefix("/walk", web.Bundle("walk")))
+	lists.HandleFunc("GET /v1/walk/{link}", l.serveLinkName)
 	mountLists(lists)
 
 	const urgent = true // those who watch need the lists, and must not wait behind those who arrive
@@ -35,6 +37,7 @@ func (l *link) site(mountLists func(*http.ServeMux), servePicture http.HandlerFu
 	mux.Handle("GET /v1/logo", l.paced(files, longestFileWait, !urgent))
 	mux.Handle("GET /v1/", l.paced(lists, longestFileWait, urgent))
 	mux.Handle(discovery.TicketPattern, l.paced(http.HandlerFunc(l.serveTicket), longestFileWait, urgent))
+	mux.Handle("POST /v1/walk/{link}", l.paced(http.HandlerFunc(l.serveWalkTest), longestFileWait, urgent))
 	mux.Handle(discovery.PicturePattern, l.pictures(servePicture))
 	return mux
 }

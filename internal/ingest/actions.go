@@ -10,10 +10,9 @@ import (
 	"unicode"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// Action is one line of the log of who has done what. Whoever takes an action gives it to every origin, and a reader joins their files.
+// Action is one line of the log of who has done what. Whoever takes an action gives it to every origin, and one that misses it copies it from another.
 type Action struct {
 	At   media.Instant `json:"at"`
 	Who  string        `json:"who"`
@@ -50,10 +49,7 @@ func oneLine(text string) string {
 
 // LogAction returns once one origin has it on disk, and the others have had so long.
 func (c *Client) LogAction(ctx context.Context, a Action, linger time.Duration) error {
-	_, err := askFor(ctx, c, patience[any]{limit: 2 * grace, linger: linger}, func(ctx context.Context, o venue.Origin) (any, error) {
-		return nil, c.callJSON(ctx, o, http.MethodPost, "/v1/actions", a, nil)
-	})
-	return err
+	return c.deposit(ctx, "/v1/actions", a, linger)
 }
 
 // Actions lists the newest few thousand, the newest first.

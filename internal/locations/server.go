@@ -10,14 +10,19 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/walk"
 )
 
 // Server is one edge's table of locations. It is safe for concurrent use.
 type Server struct {
 	node *node.Node
 	life string // tells this table's versions from an earlier one's
+
+	// Heard has the radios that any news has named.
+	Heard walk.Ear
 
 	catchingUp sync.Mutex // is held while it asks another edge for one answer after another
 
@@ -46,6 +51,9 @@ func (s *Server) Find(address netip.Addr) locator.Place {
 
 // tell takes the lock for one piece of news at a time, since workers wait for it.
 func (s *Server) tell(now time.Time, news locator.News) error {
+	if news.Place != nil && news.Place.Name != "" {
+		s.Heard.Hear(news.Place.Name, max(media.InstantOf(news.Since), media.InstantOf(news.Seen)), s.node.Addresses().Radios)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.table.Tell(now, news)

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/walk"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
@@ -62,7 +63,11 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("POST /v1/blackouts", trust.Only(o.answer(open, o.serveBlackOut), operators...))
 	mux.Handle("POST /v1/blackouts/lift", trust.Only(o.answer(open, o.serveLift), operators...))
 	mux.Handle("GET /v1/actions", trust.Only(o.answer(open, o.serveActions), operators...))
-	mux.Handle("POST /v1/actions", trust.Only(o.answer(open, o.serveLogAction), operators...))
+	mux.Handle("POST /v1/actions", trust.Only(o.answer(open, writing[ingest.Action](o.books[actionsBook])), operators...))
+	mux.Handle("GET /v1/walk", trust.Only(o.answer(open, o.serveWalk), operators...))
+	mux.Handle("POST /v1/walk", trust.Only(o.answer(open, writing[walk.Test](o.books[walkBook])), trust.Link))
+	mux.Handle("POST /v1/walk/heard", trust.Only(o.answer(open, o.serveHeard), trust.Link))
+	mux.Handle("GET /v1/books/{book}", trust.Only(o.answer(open, o.serveBook), trust.Origin))
 	mux.Handle("GET /v1/event", trust.Only(o.answer(informed, o.forVenue(o.serveEvent)), anyone...))
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))

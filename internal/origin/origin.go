@@ -26,11 +26,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin/logbook"
 	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/walk"
 )
 
 const (
@@ -48,6 +50,8 @@ type origin struct {
 	partials  partials
 	server    relay.Server
 	contacts  contacts
+	books     map[string]*logbook.Book
+	heard     walk.Ear
 	founded   sync.Map // has the controllers whose logs have been filled, and whether the disk says so
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
@@ -69,7 +73,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
-	o.challenges, o.inquiries = newChallengeQueue(), newChallengeQueue()
+	o.challenges, o.inquiries, o.books = newChallengeQueue(), newChallengeQueue(), openBooks(n.DataDir)
 	config := catalog.Config{
 		Name: n.Name, Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
 		Vouch: func(ref media.Ref, header []byte) []byte { return media.Vouch(n.Keys.ManifestKey(), ref, header) },
@@ -103,6 +107,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 		line := o.lineTo(i, other)
 		lines = append(lines, line)
 		work.Go(func() { o.keepUpWith(ctx, i, line) })
+		work.Go(func() { o.copyBooks(ctx, other) })
 	}
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -64,7 +65,7 @@ func TestADraftAndItsAnglesReachNoEdgeUntilItIsApproved(t *testing.T) {
 func TestTheLogOfActionsIsWhatEitherOriginHas(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
-	r.StartOrigins()
+	_, o1 := r.StartOrigins()
 	for i, origins := range [][]string{{"o0"}, {"o0", "o1"}, {"o1"}} {
 		a := ingest.NewAction(time.Unix(int64(10*i), 0), "cut", "title=\"1-0\"\n\x1b[2J")
 		rig.Must(t, r.Client(node.OperatorFolder, origins...).LogAction(t.Context(), a, time.Minute))
@@ -75,6 +76,20 @@ func TestTheLogOfActionsIsWhatEitherOriginHas(t *testing.T) {
 	if err != nil || len(all) != 3 || all[0].At != 20_000 || all[2].Detail != `title="1-0" [2J` {
 		t.Errorf("the log is %+v: %v", all, err)
 	}
+
+	hasAll := func(name string) {
+		rig.Eventually(t, func() error {
+			if own, err := r.Client(node.OperatorFolder, name).Actions(t.Context()); !slices.Equal(own, all) {
+				return errors.Join(err, errors.New(name+" has not copied what it missed"))
+			}
+			return nil
+		})
+	}
+	hasAll("o0")
+	r.Stop("o1")
+	rig.Must(t, os.RemoveAll(o1.DataDir))
+	r.Start("o1", origin.Run)
+	hasAll("o1")
 }
 
 func TestACutWaitsForItsEndThoughAnOriginStops(t *testing.T) {

@@ -36,6 +36,8 @@ type ticketClaims struct {
 	Stock bool `json:"kestrel_stock,omitempty"`
 	// Feeds are those that it opens.
 	Feeds rights.Set `json:"kestrel_feeds,omitzero"`
+	// Walk says that the results of its walk tests are kept.
+	Walk bool `json:"kestrel_walk,omitempty"`
 }
 
 // clockLeeway is how far an edge's clock may be behind that of the venue's ticketing. It does not put off an expiry.
@@ -61,24 +63,29 @@ var ErrUnknownSigner = jwt.ErrTokenSignatureInvalid
 
 // Ticket signs a ticket. All tickets of one subject are one viewer. With no feeds it opens all that are not restricted.
 func (a *Authority) Ticket(subject string, life time.Duration, feeds ...rights.Grant) (string, error) {
-	return a.ticket(subject, life, false, feeds)
+	return a.ticket(subject, life, ticketClaims{Feeds: feeds})
+}
+
+// WalkTicket signs one whose walk tests go to the console.
+func (a *Authority) WalkTicket(subject string, life time.Duration, feeds ...rights.Grant) (string, error) {
+	return a.ticket(subject, life, ticketClaims{Feeds: feeds, Walk: true})
 }
 
 // StockTicket signs one with which a stock player can start at a single edge.
 func (a *Authority) StockTicket(subject string, life time.Duration, edge plan.EdgeID, feeds ...rights.Grant) (string, error) {
-	ticket, err := a.ticket(subject, life, true, feeds)
+	ticket, err := a.ticket(subject, life, ticketClaims{Feeds: feeds, Stock: true})
 	_, token := proto.SplitTicket(ticket)
 	return proto.Shown(token, edge), err
 }
 
-func (a *Authority) ticket(subject string, life time.Duration, stock bool, feeds rights.Set) (string, error) {
+func (a *Authority) ticket(subject string, life time.Duration, grants ticketClaims) (string, error) {
 	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
 		return "", fmt.Errorf("no link would take the ticket, since the public half of %s is not in %s: run kestrel init --new-ticket-key, and apply it",
 			ticketFile, ticketKeysFolder)
 	}
 	key := rand.Text()
 	claims := newClaims(subject, key, time.Now().Add(life))
-	claims.IssuedAt, claims.Stock, claims.Feeds = jwt.NewNumericDate(time.Now()), stock, feeds
+	claims.IssuedAt, claims.Stock, claims.Feeds, claims.Walk = jwt.NewNumericDate(time.Now()), grants.Stock, grants.Feeds, grants.Walk
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(a.ticketKey)
 	if len(token) > maxTicketBytes/2 { // a voucher must fit after it
 		return "", errors.New("the ticket would be too long: name fewer feeds")
@@ -100,7 +107,9 @@ type Pass struct {
 	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
 	Sponsor *plan.EdgeID
 	Rights  rights.Set
-	until   time.Time
+	// Walker is the subject of a WalkTicket, and otherwise empty.
+	Walker string
+	until  time.Time
 	// These tell whether it is a stock player's.
 	madeForStock     bool
 	mark, publicHalf string
@@ -145,7 +154,9 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 		return Pass{}, fmt.Errorf("bad ticket: %w", k.notMeantForHere())
 	}
 	if pass.door == "" { // or a stolen edge could open a restricted camera at the others
-		pass.Rights = claims.Feeds
+		if pass.Rights = claims.Feeds; claims.Walk {
+			pass.Walker = claims.Subject
+		}
 	}
 	if claims.IssuedAt != nil && pass.door == "" {
 		pass.issued = claims.IssuedAt.Unix()

@@ -59,6 +59,8 @@ type Config struct {
 	// Fans is the size of the crowd, which hops between the Cameras.
 	Fans    int
 	Cameras []Camera
+	// Edit, unless it is nil, changes the venue before any node reads it.
+	Edit func(*venue.Venue)
 }
 
 // Camera plays a Clip, which camera.Encode has made, or else encodes a Source as it comes. With neither it is only listed in the venue file.
@@ -102,6 +104,9 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 			v.Feeds = nil
 			for _, c := range config.Cameras {
 				v.Feeds = append(v.Feeds, venue.Feed{Name: c.Name, Title: c.Title, Restricted: c.Restricted})
+			}
+			if config.Edit != nil {
+				config.Edit(v)
 			}
 			return nil
 		},

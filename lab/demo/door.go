@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -22,7 +23,7 @@ import (
 // Door lets browsers and players outside the emulated network in. It serves each edge under /NAME/, in plain HTTP,
 // and carries that to the edge over TLS and a shaped path. So there is one port to reach and no certificate to trust.
 //
-// Whoever asks for / gets a ticket of their own. At /?vip it opens the restricted cameras too.
+// Whoever asks for / gets a ticket of their own. At /?vip it opens the restricted cameras too, and /?walk leads to the walk test.
 func (d *Demo) Door() http.Handler {
 	transport := &http.Transport{
 		DialContext: d.DialLink, TLSClientConfig: &tls.Config{RootCAs: d.Authority.PhoneRoots()},
@@ -47,7 +48,12 @@ func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("vip") {
 		feeds = d.everything()
 	}
+	page := "/"
 	ticket, err := d.Ticket(feeds...)
+	if r.URL.Query().Has("walk") {
+		page = "/walk/"
+		ticket, err = d.Authority.WalkTicket(fmt.Sprint("walker-", d.guests.Add(1)), evening)
+	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
@@ -55,7 +61,7 @@ func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
 	for _, edge := range d.Venue.AllEdges() {
 		if conn, err := d.DialLink(r.Context(), "tcp", edge.Public); err == nil {
 			_ = conn.Close()
-			http.Redirect(w, r, "/"+edge.Name+"/#ticket="+ticket, http.StatusSeeOther)
+			http.Redirect(w, r, "/"+edge.Name+page+"#ticket="+ticket, http.StatusSeeOther)
 			return
 		}
 	}

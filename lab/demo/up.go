@@ -202,6 +202,9 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
     http://localhost:%[3]d/?as=replay  is the console of a replay operator, and ?as=draft of one whose cuts need approval.
     Copy a video into %[10]s and it becomes a replay.
 
+  Proof of the network:
+    %[1]s/?walk  is the walk test, which the console ticks off. This hall has wires, and no radios.
+
   Other players need a ticket:
     TICKET=%[4]s
     ffplay %[5]s/hls/$TICKET/%[6]s/index.m3u8

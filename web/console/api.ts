@@ -262,7 +262,7 @@ export const runs = (base = "") =>
 
 /** The failure of a call that a controller has held up though it runs. It is then waiting for the nodes that it must ask. */
 export function overdue(path: string): Refusal {
-  const others = /^(replays|event|cameras|blackouts|actions)/.test(path) ? "the origins" : "other nodes";
+  const others = /^(replays|event|cameras|blackouts|actions|walk)/.test(path) ? "the origins" : "other nodes";
   return new Refusal(504, `the controller runs, but ${others} do not answer it in time`);
 }
 

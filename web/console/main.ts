@@ -14,6 +14,7 @@ import { showNight } from "./night";
 import { runDesk } from "./replay";
 import { followViewer, showViewers } from "./search";
 import { asksPassword, finishLeaving, isLeaving, showSignIn } from "./session";
+import "./walk";
 
 const SLOT_MS = 500;
 const page = find("main");

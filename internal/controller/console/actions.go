@@ -54,18 +54,28 @@ func detailOf(body []byte) string {
 	return strings.Join(words, " ")
 }
 
-// log keeps no caller waiting. The origins keep the log that operators read, since it must outlast this server.
+// logWithin is how long an answer waits for its action to be on an origin's disk.
+const logWithin = 300 * time.Millisecond
+
+// log writes to the origins, since the log must outlast this server.
 func (c *console) log(r *http.Request, who trust.Login, a ingest.Action) {
 	a.Who, a.Role = who.Name, string(who.Post)
 	a.From, _, _ = net.SplitHostPort(r.RemoteAddr)
 	slog.Info("action", "who", a.Who, "role", a.Role, "from", a.From, "what", a.What, "detail", a.Detail, "outcome", a.Outcome)
+	logged := make(chan struct{})
 	go func() {
 		origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
 		defer origins.Close()
-		if err := origins.LogAction(context.Background(), a, time.Second); err != nil {
+		if err := origins.LogAction(context.Background(), a, 0); err != nil {
 			slog.Warn("no origin has logged an action, so only this log has it", "who", a.Who, "what", a.What, "error", err)
 		}
+		close(logged)
+		time.Sleep(time.Second) // for the calls to the other origins
 	}()
+	select {
+	case <-logged:
+	case <-time.After(logWithin):
+	}
 }
 
 func actions(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {

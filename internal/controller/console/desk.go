@@ -123,3 +123,7 @@ func startEvent(w http.ResponseWriter, r *http.Request, origins *ingest.Client) 
 	}
 	return origins.StartEventAfter(r.Context(), event.Title, event.After)
 }
+
+func walkSheet(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	return origins.Walk(r.Context())
+}

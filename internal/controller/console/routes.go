@@ -36,6 +36,7 @@ func (c *console) routes() []route {
 		{"POST", "logins", operator, "make a login", c.makeLogin, false},
 		{"DELETE", "logins/{name}", operator, "end the logins of", c.endLogin, false},
 		{"GET", "actions", operator, "", c.atOrigins(actions), false},
+		{"GET", "walk", anyone, "", c.atOrigins(walkSheet), false},
 		{"POST", "replays", anyone, "cut", c.atOrigins(cut), true},
 		{"GET", "replays", anyone, "", c.atOrigins(replays), false},
 		{"PATCH", "replays/{name}", replay, "edit", c.atOrigins(editReplay), false},

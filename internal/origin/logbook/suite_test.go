@@ -1,0 +1,3 @@
+package logbook
+
+//suite:package quick virtual no-race

@@ -1,0 +1,3 @@
+package walk
+
+//suite:package quick virtual no-race
