@@ -48,13 +48,16 @@ A ticket with no claim must go on working, so a camera is closed by the venue fi
 Lists have never needed a ticket, and 9,000 pages wait on one shared reply. A programme for each set of rights would be made anew at each change, and ticketing may give every fan other times.
 So there is one programme, and a holder's version has a mask of what is left out. The edge keeps nothing for a ticket, and a change is still told as a difference.
 
+Thumbnails at first needed none either, so the holder of a narrow ticket saw a still of every ordinary replay by leaving it out. A still is footage, so it now takes a ticket. The edge has just checked the same one
+for that phone's connection, so this costs a digest. With open doors anyone can have an ordinary ticket, and none is asked for. Titles stay open: they are no footage, and a page lists them before it has dialled.
+
 A phone that asks for what is closed is told nothing, since a new field in the status would be in every viewing. The page never asks, as its list lacks the feed.
 
 ## Drafts, logins and the log
 
 A draft could not reuse the hold of twins, which origins clear by themselves. It has a field of its own that only rises.
 
-A login is sealed with the sessions' key, so it needs no store and no rollout. The log of actions is not in the register, since every call of the console reads all of that. Nor is it in the origins' log, which is written whole at each withdrawal. Each origin appends to a file, and readers join them.
+A login is sealed with the sessions' key, so it needs no store and no rollout. The log of actions is not in the register, since every call of the console reads all of that. Nor is it in the origins' log, which is written whole at each withdrawal. Each origin appends to a file, and readers join them. That lost a line if one origin missed it and the other then lost its disk, so origins now [copy the file from each other](walk-test.md).
 
 ## Cuts that wait, and a watched folder
 

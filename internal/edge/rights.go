@@ -94,10 +94,14 @@ func (g *gate) admitsStock(r *http.Request) error {
 	return nil
 }
 
-// viewerOf is for lists and thumbnails, which need no ticket. A bad one counts as none: the phone is told why when it dials.
+// viewerOf is for lists and thumbnails. A bad ticket counts as none: the phone is told why when it dials. With none, a list is that of an
+// ordinary ticket. So are the thumbnails, which are footage, only while the doors give such a ticket to anyone.
 func viewerOf(r *http.Request) (discovery.Viewer, error) {
 	l := socketOf(r).link
 	g := &gate{edge: l.edge}
+	if r.Pattern == discovery.PicturePattern && !l.node.Venue().Doors.Open {
+		g.rights = rights.Set{}
+	}
 	if ticket := r.URL.Query().Get("ticket"); ticket != "" {
 		pass, err := l.verify(r.Context(), ticket)
 		if errors.Is(err, hlsserver.ErrNoVerdict) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
@@ -142,6 +143,15 @@ func (c console) draftSteps(t *testing.T, f *browser) []step {
 		f.await(t, `replays.innerText.includes("Foul")`)
 		f.do(t, "tap", "#replays button")
 		f.awaitPlay(t, 1)
+	}}, {"its thumbnail takes a ticket that opens it", func(t *testing.T) {
+		f.await(t, `replays.querySelector("img")?.naturalWidth > 0`)
+		narrow, err := c.hall.Ticket(rights.Grant{Feed: "lounge"})
+		rig.Must(t, err)
+		for ticket, want := range map[string]int{"": 403, "forged": 403, narrow: 403, c.hall.ticket(t): 200} {
+			if got := eval[int](t, f, fmt.Sprintf(`fetch("v1/feeds/%s/picture?ticket=%s").then((r) => r.status)`, c.wantOne(t, "Foul").Name, ticket)); got != want {
+				t.Errorf("with %q it gets %d, want %d", ticket, got, want)
+			}
+		}
 	}}, {"an MP4 has all of a replay, and comes back by a watched folder", func(t *testing.T) {
 		toast, file := c.wantOne(t, "Toast"), filepath.Join(folder, "Again.mp4")
 		rig.Must(t, exec.CommandContext(t.Context(), c.hall.Program(drill.Product), "download", toast.Name, file, "--dir", dir).Run())

@@ -126,18 +126,18 @@ export function getProgramme(
 ): Promise<Answer> {
   const timer = setTimeout(() => asking.abort(), PROGRAMME_PATIENCE_MS);
   return get<Answer>(
-    `${link.url}/v1/feeds?after=${encodeURIComponent(version)}${rights("&", link, ticket)}`,
+    `${link.url}/v1/feeds?after=${encodeURIComponent(version)}${rights(link, ticket)}`,
     asking.signal,
   ).finally(() => clearTimeout(timer));
 }
 
 /** A JPEG of 160 by 90, which never changes. Ask for one at a time, since a new connection costs a link more than it does. */
 export const pictureURL = (link: Link, replay: Feed, ticket = "") =>
-  `${takeURL(link, replay)}/picture${rights("?", link, ticket)}`;
+  `${takeURL(link, replay)}/picture?ticket=${shown(ticket, link.id)}`;
 
-/** Lists and pictures go by a ticket that names its feeds. Any other would only cost a signature. */
-const rights = (mark: string, link: Link, ticket: string) =>
-  claimsOf(ticket).kestrel_feeds ? `${mark}ticket=${shown(ticket, link.id)}` : "";
+/** Lists go by a ticket that names its feeds. Any other would only cost a signature. */
+const rights = (link: Link, ticket: string) =>
+  claimsOf(ticket).kestrel_feeds ? `&ticket=${shown(ticket, link.id)}` : "";
 
 const takeURL = (link: Link, { name, take }: Feed | Angle) =>
   `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}`;
