@@ -13,10 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,7 +110,7 @@ func (g *Gateway) openViewer(ticket string, edges []viewer.Edge) (*viewer.Viewer
 		},
 		OnPart: func(p *viewer.Part) {
 			select {
-			case g.arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
+			case g.arrivals <- arrivalOf(p):
 			default: // no link has given an init segment for a whole window; the stream skips the rest of this segment
 			}
 		},
@@ -187,6 +184,15 @@ type arrival struct {
 	viewing int
 	media.Header
 	video []byte
+	plays time.Time // when its first picture is due, or zero if it is only to be decoded
+}
+
+func arrivalOf(p *viewer.Part) arrival {
+	a := arrival{viewing: p.Viewing, Header: p.Header, video: p.AppendTo(nil)}
+	if p.Skip < p.Cadence.PartTime() {
+		a.plays = p.Plays.Add(-p.Skip)
+	}
+	return a
 }
 
 func (g *Gateway) receive(ctx context.Context, part arrival) error {
@@ -227,7 +233,7 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 		return err
 	}
 	v.last = part.Header
-	v.add(&part.Header, stream)
+	v.add(&part.Header, stream, part.plays)
 	return nil
 }
 
@@ -240,6 +246,7 @@ func (g *Gateway) describe() {
 	if g.refused.Store(status.Refused); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
+		g.current.change(func() { g.current.delay = status.Delay })
 		if _, replay, _ := g.current.state(); replay && status.Refused { // or its player would wait without end
 			g.leave()
 		}
@@ -398,6 +405,11 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	reload, err := hls.ParseReload(r.URL.Query())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	v, err := g.awaitWatch(ctx, r.PathValue("feed"))
@@ -422,7 +434,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return
 	} else if err != nil {
-		http.Error(w, cmp.Or(g.Problem(), "the feed has no new pictures"), http.StatusServiceUnavailable)
+		g.noPictures(w)
 		return
 	}
 	if g.refused.Load() {
@@ -437,6 +449,14 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	if replay {
 		listed, _ := g.segmentsOf(ctx, take) // without them each segment is said to last 2 s
 		playlist.Cadence, playlist.Filled, playlist.Shortfall = listed.PerSegment, listed.Parts, time.Duration(listed.ShortfallMs)*time.Millisecond
+	} else if !hls.IgnoresParts(r.UserAgent()) {
+		if playlist, err = v.inParts(ctx, reload); errors.Is(err, hls.ErrTooFar) {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		} else if err != nil {
+			g.noPictures(w)
+			return
+		}
 	}
 	if r.PathValue("track") != "" {
 		playlist = inFolder(r, playlist, take)
@@ -444,6 +464,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	fmt.Fprint(w, playlist)
+}
+
+func (g *Gateway) noPictures(w http.ResponseWriter) {
+	tryLater(w, cmp.Or(g.Problem(), "the feed has no new pictures"))
 }
 
 func tryLater(w http.ResponseWriter, why string) {
@@ -468,28 +492,37 @@ func (g *Gateway) Problem() string {
 
 // serveSegment is for a camera.
 func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
-	if v, s := g.cameraSegment(r); s == nil {
+	parts := g.cameraParts(r)
+	if parts == nil {
 		http.NotFound(w, r)
-	} else {
-		_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
+		return
 	}
+	_, _ = send(w, parts) // fails only if the player has gone
 }
 
-// cameraSegment gives no segment unless it has the one that a request names, and may still pass that on.
-func (g *Gateway) cameraSegment(r *http.Request) (*viewing, *segment) {
+// cameraParts yields the segment that a request names as that grows, or the one part. It is nil unless the gateway may still pass that on.
+func (g *Gateway) cameraParts(r *http.Request) iter.Seq2[placed, error] {
 	g.mu.Lock()
 	v := g.last // a player that was paused goes on with the segments that it knows of
 	g.mu.Unlock()
 	var s *segment
-	if number, ok := segmentOf(r); ok && v != nil && v.feed == r.PathValue("feed") {
+	piece, named := hls.ParsePiece(r.PathValue("segment"))
+	if named && v != nil && v.feed == r.PathValue("feed") {
 		if take, replay, running := v.state(); !replay && (running || g.find(r.Context(), take.String()) == nil) {
-			s = v.segment(number)
+			s = v.segment(piece.Number)
 		}
 	}
 	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), v, take) }) {
-		return nil, nil
+		return nil
 	}
-	return v, s
+	if !piece.IsPart {
+		return v.parts(r.Context(), s)
+	}
+	part, over, _ := v.part(r.Context(), s, piece.Index) // fails only if the player has gone
+	if over {
+		return nil
+	}
+	return func(yield func(placed, error) bool) { yield(part, nil) }
 }
 
 // gone tells whether an edge has called a camera's take withdrawn, while none had it. Only that answer is kept, since any other may change.
@@ -507,21 +540,20 @@ func (g *Gateway) gone(ctx context.Context, v *viewing, take media.ID) bool {
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {
-	name := r.PathValue("segment")
-	number, err := strconv.Atoi(strings.TrimSuffix(name, path.Ext(name)))
-	return number, err == nil && number >= 0
+	piece, named := hls.ParsePiece(r.PathValue("segment"))
+	return piece.Number, named && !piece.IsPart
 }
 
 // send passes on each of a segment's parts as it comes, and counts them.
-func send(w http.ResponseWriter, parts iter.Seq2[[]byte, error]) (sent int, _ error) {
+func send(w http.ResponseWriter, parts iter.Seq2[placed, error]) (sent int, _ error) {
 	w.Header().Set("Content-Type", "video/mp2t")
 	w.Header().Set("Cache-Control", "no-store") // the next answer may be at another rung
 	_ = http.NewResponseController(w).Flush()   // these fail only if the player has gone, which ends parts
-	for stream, err := range parts {
+	for part, err := range parts {
 		if err != nil {
 			return sent, err
 		}
-		_, _ = w.Write(stream)
+		_, _ = w.Write(part.stream)
 		_ = http.NewResponseController(w).Flush()
 		sent++
 	}

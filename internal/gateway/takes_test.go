@@ -50,7 +50,7 @@ func newWatcher(t *testing.T) watcher {
 func (w watcher) film(take media.Take, seq, parts int) {
 	_, video := oneFrame(w.t, seq, 1)
 	for index := range parts {
-		rig.Must(w.t, w.receive(w.t.Context(), arrival{1, media.Header{Ref: media.Ref{Feed: "main", Take: take, Seq: seq}, Index: index}, video}))
+		rig.Must(w.t, w.receive(w.t.Context(), arrival{1, media.Header{Ref: media.Ref{Feed: "main", Take: take, Seq: seq}, Index: index}, video, time.Now()}))
 	}
 }
 
@@ -111,6 +111,9 @@ func TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.T) 
 			g, opened := newWatcher(t).Gateway, time.Now()
 			back := g.current
 			back.ready, g.current = true, nil
+			for index := range media.Parts {
+				back.add(partAt(0, index), nil, opened)
+			}
 			g.links.HTTP.Transport = handlers{"link": func(w http.ResponseWriter, r *http.Request) {
 				var p discovery.Programme
 				if time.Since(opened) >= c.away {

@@ -25,12 +25,6 @@ const (
 	trackReplayRoute   = "GET /{feed}/tracks/{track}/replay/{segment}"
 )
 
-// placed is where the stream has a part: so many ticks after firstTick.
-type placed struct {
-	media.Header
-	ticks int64
-}
-
 func (g *Gateway) serveChoice(ctx context.Context, w http.ResponseWriter, take media.ID) {
 	layout, err := g.servers().Layout(ctx, take, g.keys)
 	if err != nil {
@@ -83,15 +77,14 @@ func inFolder(r *http.Request, playlist hls.Media, take media.ID) hls.Media {
 
 // serveCameraTrack follows a segment of the stream as that grows.
 func (g *Gateway) serveCameraTrack(w http.ResponseWriter, r *http.Request) {
-	v, s := g.cameraSegment(r)
-	if s == nil {
+	parts := g.cameraParts(r)
+	if parts == nil {
 		http.NotFound(w, r)
 		return
 	}
 	g.serveTrack(w, r, func(yield func(placed) bool) {
-		index := 0
-		for _, err := range v.parts(r.Context(), s) {
-			if index++; err != nil || !yield(v.placeOf(s, index-1)) {
+		for part, err := range parts {
+			if err != nil || !yield(part) {
 				return
 			}
 		}
@@ -113,7 +106,7 @@ func (g *Gateway) serveReplayTrack(w http.ResponseWriter, r *http.Request) {
 	}
 	g.serveTrack(w, r, func(yield func(placed) bool) {
 		for index := range listed.Parts[seq] {
-			if !yield(placed{media.Header{Ref: take.Ref(seq, 0), Index: index, Cadence: listed.PerSegment}, ticksOf(listed.PerSegment, before+index)}) {
+			if !yield(placed{Header: media.Header{Ref: take.Ref(seq, 0), Index: index, Cadence: listed.PerSegment}, ticks: ticksOf(listed.PerSegment, before+index)}) {
 				return
 			}
 		}

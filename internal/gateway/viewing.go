@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// window is how many segments a viewing keeps. A camera's player starts three from their end.
+	// window is how many segments a viewing keeps. A player that ignores parts starts three from their end.
 	window = 8
 	// ahead is how many segments of a replay may be asked for before they have begun. ffmpeg asks for the next before it reads the last.
 	ahead = 2
@@ -29,7 +29,7 @@ const finest media.Cadence = 200
 var errCutShort = errors.New("the viewing stopped before the segment was whole")
 
 // viewing is the stream that the gateway has made of one feed since one tap or seek. A camera's segments are numbered by the gateway,
-// and are in the playlist from their first part on. A replay's go by their seqs.
+// and are served from their first part on. A replay's go by their seqs.
 //
 // A listed duration may never change (RFC 8216, 6.2.1), so a camera's segment takes as many parts as it was listed with. If the camera's own ends
 // short, the parts that follow fill it. The rest of their seq is then a shorter segment, and the one after that begins with a key frame again.
@@ -65,16 +65,26 @@ type viewing struct {
 	asked   time.Time // when a player last asked for anything
 	grown   time.Time // when it last gained a part
 	readers int       // the responses that wait for a part
+	// shows says that it has more than the parts which a tap only decodes, and delay is how far behind the camera the viewer plays.
+	shows bool
+	delay time.Duration
 }
 
 // segment stays with the responses that have it, after it has left the window.
 type segment struct {
-	parts  [][]byte
-	places []placed // of each
+	parts []placed
 	// left is the playing time that it still has room for, of the length that was left of the seq in which it began.
 	length, left time.Duration
 	whole        bool
 	takes        []media.ID // that its parts are of
+}
+
+// placed is a part of the stream, which has it so many ticks after firstTick. See arrival for when it plays.
+type placed struct {
+	media.Header
+	ticks  int64
+	stream []byte
+	plays  time.Time
 }
 
 func newViewing(id int, feed string) *viewing {
@@ -125,13 +135,6 @@ func (v *viewing) hasChoice() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return hls.HasChoice(v.sides)
-}
-
-// placeOf is for a part that has been yielded.
-func (v *viewing) placeOf(s *segment, index int) placed {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return s.places[index]
 }
 
 // change calls edit under the lock, and wakes all who wait.
@@ -186,7 +189,7 @@ func (v *viewing) finish() {
 }
 
 // add takes the part that the remuxer has just written.
-func (v *viewing) add(h *media.Header, stream []byte) {
+func (v *viewing) add(h *media.Header, stream []byte, plays time.Time) {
 	v.change(func() {
 		if v.stopped {
 			return
@@ -198,7 +201,7 @@ func (v *viewing) add(h *media.Header, stream []byte) {
 			v.begun++
 		}
 		s := v.at(v.begun - 1)
-		s.parts, s.places = append(s.parts, stream), append(s.places, placed{*h, v.remuxer.ticks - ticksOf(h.Cadence, 1)})
+		s.parts, v.shows = append(s.parts, placed{*h, v.remuxer.ticks - ticksOf(h.Cadence, 1), stream, plays}), v.shows || !plays.IsZero()
 		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
 		v.withdrawn.Delete(v.take)
 		s.left -= h.Cadence.PartTime()
@@ -251,7 +254,7 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 			v.asked = time.Now()
 		}
 		playlist = hls.Media{First: v.first, Shift: v.base, Count: v.begun, Cadence: finest, Suffix: ".ts", Ended: v.ended}
-		for _, s := range v.segments {
+		for _, s := range v.segments[:min(v.begun, len(v.segments))] {
 			playlist.Filled = append(playlist.Filled, int(finest.In(s.length)))
 		}
 		if v.replay {
@@ -275,25 +278,25 @@ func (v *viewing) segment(number int) *segment {
 	v.asked = time.Now()
 	switch i := number - v.first; {
 	case i < 0:
-	case v.replay && v.running() && i < v.begun+ahead, i < v.begun && (!v.replay || v.at(i).whole):
+	case v.running() && (i == v.begun || v.replay && i < v.begun+ahead), i < v.begun && (!v.replay || v.at(i).whole):
 		return v.at(i)
 	}
 	return nil
 }
 
 // parts yields those of a segment as they come. It ends with an error if ctx does, or if a replay's segment will not be whole.
-func (v *viewing) parts(ctx context.Context, s *segment) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
+func (v *viewing) parts(ctx context.Context, s *segment) iter.Seq2[placed, error] {
+	return func(yield func(placed, error) bool) {
 		for index := 0; ; index++ {
-			stream, over, err := v.part(ctx, s, index)
-			if over && err == nil || !yield(stream, err) || err != nil {
+			part, over, err := v.part(ctx, s, index)
+			if over && err == nil || !yield(part, err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
-func (v *viewing) part(ctx context.Context, s *segment, index int) (stream []byte, over bool, err error) {
+func (v *viewing) part(ctx context.Context, s *segment, index int) (_ placed, over bool, err error) {
 	v.change(func() { v.readers++ })
 	err = v.await(ctx, func() bool { return index < len(s.parts) || s.whole || !v.running() })
 	v.mu.Lock()
@@ -306,7 +309,7 @@ func (v *viewing) part(ctx context.Context, s *segment, index int) (stream []byt
 	case v.replay && !s.whole:
 		err = errCutShort
 	}
-	return nil, true, err
+	return placed{}, true, err
 }
 
 func (v *viewing) abandoned() bool {

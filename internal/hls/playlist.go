@@ -83,8 +83,9 @@ type Media struct {
 	// Discontinuities counts those before the first segment, and Discontinuous says that the last is right before it.
 	Discontinuities int
 	Discontinuous   bool
-	// FromStart makes a player begin at the first segment although more are to come, as it must for a replay.
+	// FromStart makes a player begin Start into the first segment although more are to come, as it must for a replay.
 	FromStart bool
+	Start     time.Duration
 	Ended     bool
 
 	// Filled has, for each segment that is over, how many of its parts have video. If the playlist has Ended, the very last of those is
@@ -103,10 +104,19 @@ type Media struct {
 	// PartsFrom is the number of the first segment whose parts may be listed.
 	PartsFrom int
 	whole     bool
+	// Parts, unless it is nil, has each segment's, which then need not follow the Cadence. None lasts over PartTarget.
+	Parts      [][]Part
+	PartTarget time.Duration
 	// Dates says when a camera's segments were filmed.
 	Dates media.Dates
 	// Others has the addresses of the other variants' playlists, which all end where this one does.
 	Others []string
+}
+
+// Part is one that is listed. It is Independent if it begins with a key frame.
+type Part struct {
+	Duration    time.Duration
+	Independent bool
 }
 
 // Whole lists each segment of a low-latency playlist as one part, whose address is the segment's. With no parts at all, hls.js would pass
@@ -120,7 +130,7 @@ func (m Media) partTime() time.Duration {
 	if m.whole {
 		return plan.SegmentTime
 	}
-	return m.Cadence.PartTime()
+	return cmp.Or(m.PartTarget, m.Cadence.PartTime())
 }
 
 func (m Media) partURI(number, index int) string {
@@ -163,7 +173,7 @@ func (m Media) String() string {
 			m.HoldBack.Seconds(), m.partTime().Seconds())
 	}
 	if m.FromStart {
-		b.WriteString("#EXT-X-START:TIME-OFFSET=0\n")
+		fmt.Fprintf(&b, "#EXT-X-START:TIME-OFFSET=%v,PRECISE=YES\n", float64(m.Start.Milliseconds())/1000)
 	}
 	if m.Discontinuous { // the tag counts for one
 		fmt.Fprintf(&b, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-DISCONTINUITY\n", m.Discontinuities-1)
@@ -214,11 +224,22 @@ func (m Media) partsIn(length time.Duration) int {
 	return int((length + m.partTime() - 1) / m.partTime())
 }
 
+// partsOf is for the segment at an index.
+func (m Media) partsOf(i int, length time.Duration) (parts []Part) {
+	if i < len(m.Parts) {
+		return m.Parts[i]
+	}
+	for index := range m.partsIn(length) {
+		parts = append(parts, Part{min(length, m.partTime()), index == 0})
+	}
+	return parts
+}
+
 // listParts lists only the parts that have video. hls.js does not go on from a part that is marked as a gap.
 func (m Media) listParts(b *strings.Builder, number int, length time.Duration) {
-	for i := range m.partsIn(length) {
-		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", min(length, m.partTime()).Seconds(), m.partURI(number, i))
-		if i == 0 {
+	for i, part := range m.partsOf(number-m.First, length) {
+		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", part.Duration.Seconds(), m.partURI(number, i))
+		if part.Independent {
 			b.WriteString(",INDEPENDENT=YES")
 		}
 		b.WriteByte('\n')

@@ -59,7 +59,7 @@ func (f fan) followsRestart(t *testing.T) {
 	})
 	awaitSegments := func(count int) {
 		rig.Eventually(t, func() error {
-			if _, text := get(playlist); strings.Count(text, ".ts") < count {
+			if _, text := get(playlist); strings.Count(text, "#EXTINF") < count {
 				return fmt.Errorf("the gateway's playlist is %q", text)
 			}
 			return nil

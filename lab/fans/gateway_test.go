@@ -88,7 +88,7 @@ func TestARestartedGatewaysNumbersGoOn(t *testing.T) {
 	h.film("main")
 	h.until(5)
 	end := func(gateway string) int {
-		_, text, _ := fansGet(h.ctx, http.DefaultClient, gateway+"/main/index.m3u8")
+		_, text, _ := h.getAsFfmpeg(gateway + "/main/index.m3u8")
 		return fansParsePlaylist(gateway, text).first + strings.Count(text, ".ts")
 	}
 	name, gateway := h.startGateway("L0", "L1")

@@ -269,7 +269,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	}
 	mostBuffer := proto.MostBuffer
 	if !whole { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
-		mostBuffer = l.LiveDelay()
+		mostBuffer = l.Store.Feed(d.Ref.ID().String()).DelayOr(l.LiveDelay())
 	}
 	player.runsDry = min(due+d.Cadence.Time(media.PartNumber(d.Count)), now+mostBuffer)
 	// Most players can use a response only once it is whole, so all its parts are due at once.

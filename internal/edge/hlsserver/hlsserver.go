@@ -33,8 +33,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-// longestHold is how long a request may wait for a newer playlist, by the standard.
-const longestHold = 3 * plan.SegmentTime
+const longestHold = hls.LongestHold
 
 // granted is the variant whose rung the link chooses. The others are called by their rungs.
 const granted = "granted"
@@ -334,7 +333,7 @@ func (s *Server) serveVariants(w http.ResponseWriter, c call, variants []hls.Var
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
-	awaited, err := awaitedEnd(c.URL.Query())
+	reload, err := hls.ParseReload(c.URL.Query())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -346,9 +345,8 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	defer cancel()
 	for {
 		changed, playlist := s.nextChange(c.feed.Feed), s.media(c)
-		end, wanted := playlist.End(), awaited(playlist.Cadence)
-		switch {
-		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
+		switch answered, err := reload.AnsweredBy(playlist); {
+		case answered:
 			w.Header().Set("Content-Type", hls.ContentType)
 			s.write(w, c, []byte(playlist.String()))
 			s.hold(c)
@@ -356,8 +354,8 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		case held.Err() != nil:
 			tryLater(w, "the feed has no new pictures")
 			return
-		case playlist.Count > 0 && wanted-end > playlist.Cadence.In(longestHold):
-			http.Error(w, "that segment is too far ahead", http.StatusBadRequest)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
 		select {
@@ -365,25 +363,6 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		case <-held.Done():
 		}
 	}
-}
-
-// awaitedEnd gives the part, by media sequence number, that a request wants its playlist to have reached, or 0. A camera's next take may have
-// another cadence.
-func awaitedEnd(query url.Values) (func(media.Cadence) media.PartNumber, error) {
-	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
-		return func(media.Cadence) media.PartNumber { return 0 }, nil
-	}
-	number, badNumber := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
-	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("_HLS_part"), "0"), 10, 16)
-	if badNumber != nil || badIndex != nil {
-		return nil, errors.New("_HLS_msn must be a segment's number, and _HLS_part may only add a part's")
-	}
-	return func(c media.Cadence) media.PartNumber {
-		if query.Get("_HLS_part") == "" {
-			return c.At(int(number)+1, 0)
-		}
-		return c.At(int(number), min(int(index), c.Parts())+1)
-	}, nil
 }
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {
@@ -408,27 +387,26 @@ func (s *Server) serveInit(w http.ResponseWriter, c call) {
 
 // serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
 func (s *Server) serveSegment(w http.ResponseWriter, c call) {
-	number, part, isPart := strings.Cut(strings.TrimSuffix(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), ".vtt"), ".")
-	seq, badSeq := strconv.ParseUint(number, 10, 48)
-	index, badIndex := strconv.ParseUint(cmp.Or(part, "0"), 10, 8)
-	if badSeq != nil || badIndex != nil || int(index) >= c.feed.Cadence.Parts() {
+	piece, named := hls.ParsePiece(c.PathValue("segment"))
+	seq, index, isPart := piece.Number, piece.Index, piece.IsPart
+	if !named || index >= c.feed.Cadence.Parts() {
 		http.NotFound(w, c.Request)
 		return
 	}
 	count := map[bool]int{true: 1, false: c.feed.Cadence.Parts()}[isPart]
 	if c.side != 0 {
-		s.serveSide(w, c, int(seq), int(index), count)
+		s.serveSide(w, c, seq, index, count)
 		return
 	}
 	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
 	sinceHandover := time.Since(s.link.SenderChange().Made)
 	download := stock.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil, Silent: suffixIn(c.PathValue("rung")) == silent,
+		Ref: c.feed.ID().Ref(seq, c.rung), Led: c.led, Player: c.player, Movable: spare != nil, Silent: suffixIn(c.PathValue("rung")) == silent,
 		GoesOn:  goesOn(c.player) || c.player == 0 && sinceHandover < longestHold, // only a name tells a player's age
-		Cadence: c.feed.Cadence, First: int(index), Count: count, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
+		Cadence: c.feed.Cadence, First: index, Count: count, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
 	}
 	// After a 404 other players change down, but ffmpeg leaves the segment out. It heeds each key frame under any init segment.
-	download.TakesLower = c.byFfmpeg() && switchable(c.feed)
+	download.TakesLower = hls.ByFfmpeg(c.UserAgent()) && switchable(c.feed)
 	w.Header().Set("Content-Type", "video/mp4")
 	if c.Method == http.MethodHead {
 		return

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
 // ffmpeg reads only the first init segment of a playlist. If an encoder returns with other settings, and its key frames do not
@@ -37,13 +37,9 @@ type givenInit struct {
 	at   time.Time
 }
 
-func (c call) byFfmpeg() bool {
-	return strings.HasPrefix(c.UserAgent(), "Lavf") || strings.Contains(c.UserAgent(), "mpv")
-}
-
 // serve gives what a call is to get for an init segment.
 func (f *ffmpegs) serve(c call, init []byte) []byte {
-	if c.feed.Kind == media.Replay || !c.byFfmpeg() {
+	if c.feed.Kind == media.Replay || !hls.ByFfmpeg(c.UserAgent()) {
 		return init
 	}
 	last := f.swap(ffmpegPlaylist{c.viewer, c.feed.Feed, c.PathValue("rung")}, init)
