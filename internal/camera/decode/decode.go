@@ -237,7 +237,7 @@ type process struct {
 }
 
 // start gives the sound to hear. Once ffmpeg has opened the source, seer says what is to take the pictures.
-func (d *Decoder) start(ctx context.Context, input, output []string, hear func(entry, Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
+func (d *Decoder) start(ctx context.Context, input, output []string, needs treatment, hear func(entry, Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
 	args := []string{"-copyts", "-max_error_rate", "1", "-guess_layout_max", "2"}
 	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
@@ -260,7 +260,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(e
 			d.Facts.Counted.Store(true)
 		}
 		if step := steps.next(e.stamp); d.Live() {
-			d.Facts.held.Store(heldPictures(log))
+			d.Facts.held.Store(needs.holds() + unendedPictures(log))
 			d.Facts.step.Store(int64(step))
 		}
 		d.saw.Store(true)

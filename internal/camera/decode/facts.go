@@ -61,16 +61,15 @@ func (f *Facts) InDoubt() bool {
 	return f.Unsure.Load() || f.Apart.Load() || f.Guessed.Load() || time.Duration(f.step.Load()) > sureStep
 }
 
-// heldPictures counts one for the deinterlacer, and one since only the next picture tells how long this one lasts. Where pictures come with no
-// length, so does only the next tell where one ends. MPEG-TS has that twice.
-func heldPictures(opened frameLog) int64 {
+// unendedPictures is how many wait in the demuxer. Where pictures come with no length, only the next tells where one ends. MPEG-TS has that twice.
+func unendedPictures(opened frameLog) int64 {
 	switch {
 	case opened.container == "mpegts":
-		return 4
+		return 2
 	case opened.container == opened.codec && opened.codec != "flv":
-		return 3
+		return 1
 	}
-	return 2
+	return 0
 }
 
 // stepWatch finds the shortest of the last steps between a source's pictures. A gap or a still does not lengthen that.

@@ -9,13 +9,15 @@ import (
 	"time"
 )
 
-// The lags are as measured against the time of filming (journal/bugs/n-camera-slow-pictures.md).
+// The lags are as measured against the time of filming (journal/bugs/n-camera-slow-pictures.md), or counted in prompt_test.go.
 func TestWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
 	const frame, slow = time.Second / 30, time.Second/2 - time.Second/30
 	for args, want := range map[string]struct {
 		lag     time.Duration
 		doubted bool
-	}{"2 -f mpegts": {4 * slow, true}, "2 -f flv": {2 * slow, true}, "30 -f mpegts": {0, false}} {
+	}{
+		"2 -f mpegts": {0, true}, "2 -flags +ildct -f flv": {slow, true}, "2 -f matroska": {2 * slow, true}, "30 -flags +ildct -f mpegts": {0, false},
+	} {
 		if f := factsOf(t, args); (f.Lag(time.Second, frame)-time.Second-want.lag).Abs() > time.Millisecond || f.InDoubt() != want.doubted {
 			t.Errorf("at %s it lags by %v, and is doubted: %v", args, f.Lag(0, frame), f.InDoubt())
 		}

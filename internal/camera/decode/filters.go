@@ -14,6 +14,10 @@ const noTags = " -map_metadata -1 -map_chapters -1"
 
 // treatment is what a source's pictures need. With the zero value, those that are marked as interlaced are deinterlaced.
 type treatment struct {
+	// progressive leaves the deinterlacer out, which holds a picture back whatever that is.
+	progressive bool
+	// prompt is as in counted.
+	prompt bool
 	// fields is for HEVC, which codes each field as a picture of its own, at half the height. Those are told by their shape and
 	// not deinterlaced. So they alone are still marked as interlaced in the log.
 	fields bool
@@ -58,6 +62,25 @@ func (t treatment) inputArgs() []string {
 	return []string{"-c:V:0", t.decoder}
 }
 
+// counted ends the filters of a kind of track, and hides the jumps of its stamps from the muxer. setts holds a frame back. A filter is prompt,
+// but counts anew when the format changes, and the muxer's complaints of that would pass for damage in a file.
+func counted(prompt bool, kind, filter string) string {
+	if prompt {
+		return filter
+	}
+	return " -bsf:" + kind + " setts=ts=N"
+}
+
+// holds is how many pictures ffmpeg keeps until later ones come, once it has them whole.
+func (t treatment) holds() (pictures int64) {
+	for _, spared := range []bool{t.progressive, t.prompt} {
+		if !spared {
+			pictures++
+		}
+	}
+	return pictures
+}
+
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
 // the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
 func (t treatment) pictureArgs(d *Decoder) []string {
@@ -68,7 +91,13 @@ func (t treatment) pictureArgs(d *Decoder) []string {
 		yadif = "yadif=parity=" + t.parity
 	}
 	if d.EachField {
-		yadif = markFields + "," + yadif + ":mode=send_field"
+		yadif += ":mode=send_field"
+	}
+	if t.progressive {
+		yadif = "null"
+	}
+	if d.EachField {
+		yadif = markFields + "," + yadif
 	}
 	if t.turn > 0 {
 		yadif = "transpose=clock," + yadif + ",transpose=cclock"
@@ -79,7 +108,7 @@ func (t treatment) pictureArgs(d *Decoder) []string {
 		ground = "premultiply=inplace=1,"
 	}
 	return strings.Fields(fmt.Sprintf("-map 0:%s -vf %s,settb=AVTB,showinfo=checksum=0,%s"+
-		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
-		noTags+" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
-		d.Rendition.picture(), yadif, ground, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
+		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p%s"+
+		noTags+" %s passthrough -threads 1 -f rawvideo -avioflags direct %s",
+		d.Rendition.picture(), yadif, ground, d.size.Width, d.size.Height, counted(t.prompt, "v", ",setpts=N -enc_time_base 1/1000000"), ffmpeg.FrameRateOption(), ffmpeg.Out))
 }

@@ -81,7 +81,7 @@ type coded struct {
 func newRetagger(pipe *os.File, codec string, captions func(time.Duration, []byte)) *retagger {
 	r := &retagger{buffer: make([]byte, 64<<10)}
 	r.pipe, _ = pipe.SyscallConn() // which fails only for a nil file
-	if watch := tracks.WatchPackets(codec); watch != nil {
+	if watch := tracks.WatchOf(codec); watch != nil {
 		r.demuxer = &nut.Demuxer{Parameters: watch.Parameters, Packet: func(p nut.Packet) {
 			if colours, data, known := watch.Picture(p.Bytes); known {
 				if r.expect(p, colours); data != nil && captions != nil {

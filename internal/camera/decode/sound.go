@@ -64,9 +64,8 @@ func (c Choice) joins(all []soundTrack) (count int) {
 	return min(count, 1)
 }
 
-// soundArgs takes the chosen track, or so many joined. It uses the muxer rawvideo, which writes any packet as it is. Here as for
-// pictures, setts hides the jumps from the muxer.
-func (c Choice) soundArgs(track string, joined int) []string {
+// soundArgs takes the chosen track, or so many joined. It uses the muxer rawvideo, which writes any packet as it is.
+func (c Choice) soundArgs(track string, joined int, prompt bool) []string {
 	filters := fmt.Sprintf("aresample=%d,aformat=s16:%[1]d,asettb=AVTB,ashowinfo,pan=%dc", timeline.SampleRate, keptChannels)
 	if len(c.Channels) > 0 {
 		for i := range max(2, len(c.Channels)) {
@@ -89,7 +88,7 @@ func (c Choice) soundArgs(track string, joined int) []string {
 		}
 		args = fmt.Sprintf("-filter_complex %s%samerge=%d,%s[sound] -map [sound]", padded, inputs, joined, filters)
 	}
-	return strings.Fields(args + " -c:a pcm_s16le" + noTags + " -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo " + ffmpeg.Extra)
+	return strings.Fields(args + counted(prompt, "a", ",asettb=1/sr,asetpts=N") + " -c:a pcm_s16le" + noTags + " -max_interleave_delta 1 -flush_packets 1 -f rawvideo " + ffmpeg.Extra)
 }
 
 // routesOf says where each channel of a frame goes, as in surround.

@@ -16,7 +16,7 @@ import (
 func (d *Decoder) splitter(ctx context.Context, stream io.Reader) tracks.Splitter {
 	s := tracks.Splitter{Sound: d.Choice.Track, Open: d.opener(ctx), Captions: d.Captions}
 	if d.Live() {
-		s.Read, s.Mark = d.Facts.Receipts.of(stream), d.Facts.Marks.Add
+		s.Live, s.Read, s.Mark = true, d.Facts.Receipts.of(stream), d.Facts.Marks.Add
 	} else {
 		s.Ended = func(kind tracks.Kind) { d.endPiece(ctx, kind) }
 	}

@@ -47,12 +47,13 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		t.start = func() (*process, error) {
 			// The track is known, so there is nothing to wait and probe for.
 			input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
-			output := treatment{fields: opened.HasFields(), alpha: opened.HasAlpha()}.pictureArgs(d)
+			needs := treatment{progressive: opened.Progressive, prompt: d.Live(), fields: opened.HasFields(), alpha: opened.HasAlpha()}
+			output := needs.pictureArgs(d)
 			if opened.Kind == tracks.Sound {
 				// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
-				input, output = append([]string{"-fflags", "nofillin"}, input...), d.Choice.soundArgs("-map 0:a:0", 1)
+				input, output = append([]string{"-fflags", "nofillin"}, input...), d.Choice.soundArgs("-map 0:a:0", 1, needs.prompt)
 			}
-			return d.start(ctx, input, output, d.mixer(t.centre.Load, func(sound Frame) { send(ctx, d.Sound, sound) }), func(*process, frameLog) func(entry, Frame) { return see })
+			return d.start(ctx, input, output, needs, d.mixer(t.centre.Load, func(sound Frame) { send(ctx, d.Sound, sound) }), func(*process, frameLog) func(entry, Frame) { return see })
 		}
 		return t, t.restart(nil)
 	}

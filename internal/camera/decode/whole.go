@@ -82,13 +82,13 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !a.mute {
 		track = fmt.Sprintf("-map 0:%s? %s", a.Rendition.sound(a.Choice), track)
 	}
-	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined))
+	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined, false))
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
 	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, input) })
 	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	p, err := a.start(running, inputs, output, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
+	p, err := a.start(running, inputs, output, a.treatment, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
 		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
 		if a.container == nil && opened.container != "" {
 			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })

@@ -2,10 +2,12 @@ package tracks
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 const (
@@ -30,68 +32,91 @@ type Coded struct {
 	Units [][]byte
 }
 
-// assembler gathers the pictures of every track of H.264 in MPEG-TS.
+// assembler gathers the pictures of some tracks of MPEG-TS.
+//
+// Nothing there marks a picture's end but the start of the next. Yet a muxer stuffs only the last packet of a PES, and nearly all give each
+// picture one. So once a track has shown that of some pictures, and for as long as it never shows otherwise, a stuffed packet ends one.
 type assembler struct {
-	give   func(Coded)
+	give   func(_ Coded, bytes []byte, lost bool) error // which gets no Units, and may keep the bytes
 	tracks map[uint16]*assembly
 }
 
+// provenEnds is how many pictures must have ended so.
+const provenEnds = 8
+
 type assembly struct {
 	Coded
-	begun bool
-	pes   []byte
-	count byte // of the last packet
-	lost  bool
+	seen, begun, lost bool
+	pes               []byte
+	count             byte // of the last packet
+	stuffed           bool // likewise
+	full              bool // its PES is as long as one can say that it is, so the picture may go on in another
+	ends              int  // how many stuffed packets have ended a picture. It is negative once one has not.
 }
 
-// list follows the tables.
-func (a *assembler) list(programmes []programme) {
+// list says which tracks to gather.
+func (a *assembler) list(pids ...uint16) {
 	listed := map[uint16]*assembly{}
-	for _, g := range programmes {
-		for _, es := range g.streams {
-			if pid := es.ElementaryPID; es.StreamType == astits.StreamTypeH264Video {
-				if listed[pid] = a.tracks[pid]; listed[pid] == nil {
-					listed[pid] = &assembly{Coded: Coded{Track: int(pid)}}
-				}
-			}
-		}
+	for _, pid := range pids {
+		listed[pid] = cmp.Or(a.tracks[pid], &assembly{Coded: Coded{Track: int(pid)}})
 	}
 	a.tracks = listed
 }
 
-func (a *assembler) take(p packet) {
-	const hasPayload, counter = 0x10, 0x0f
+// take gives up the picture before a packet, if that has not been.
+func (a *assembler) take(p packet) (_ *assembly, err error) {
+	const hasPayload, counter, lengthAt = 0x10, 0x0f, 4
 	t := a.tracks[p.pid()]
 	if t == nil || p[3]&hasPayload == 0 {
-		return
+		return nil, nil
 	}
 	// A packager may count anew at a key frame.
-	t.lost = t.lost || t.begun && (p[3]-t.count)&counter != 1 && !(p.startsUnit() && p.isKey()) || len(t.pes) > maxPictureBytes
-	if t.count = p[3]; p.startsUnit() && p.hasStamps() {
-		a.finish(t)
-		p.hideWrap()
-		pts, dts := p.stamps()
-		t.PTS, t.DTS, t.Arrived = time.Duration(pts)*time.Millisecond/90, time.Duration(dts)*time.Millisecond/90, time.Now()
-	} else if !t.begun || t.lost {
-		return
+	skips, starts := t.seen && (p[3]-t.count)&counter != 1 && !(p.startsUnit() && p.isKey()), p.startsUnit() && p.hasStamps()
+	if t.stuffed && !skips && !starts {
+		t.ends, t.lost = -1, t.lost || !t.begun
+	} else if t.stuffed && starts && t.ends >= 0 {
+		t.ends = min(t.ends+1, provenEnds)
 	}
 	body := p.payload()
 	if p.startsUnit() && len(body) > ptsAt { // a large picture may have several PES, of which only the first has stamps
-		body = body[min(len(body), ptsAt+int(body[ptsAt-1])):]
+		t.full, body = body[lengthAt] == 0xff, body[min(len(body), ptsAt+int(body[ptsAt-1])):]
 	}
-	t.pes, t.begun = append(t.pes, body...), true
+	t.seen, t.count, t.stuffed, t.lost = true, p[3], p.isStuffed() && !t.full, t.lost || skips || len(t.pes) > maxPictureBytes
+	if starts {
+		err = a.finish(t)
+		p.hideWrap()
+		pts, dts := p.stamps()
+		t.PTS, t.DTS, t.Arrived, t.begun = time.Duration(pts)*time.Millisecond/90, time.Duration(dts)*time.Millisecond/90, time.Now(), true
+	}
+	if t.begun && len(t.pes) <= maxPictureBytes {
+		t.pes = append(t.pes, body...)
+	}
+	return t, err
 }
 
-func (a *assembler) finish(t *assembly) {
+// settle gives up the picture that the packet which was taken last has ended, if it has.
+func (a *assembler) settle(t *assembly) error {
+	if t == nil || !t.stuffed || t.ends < provenEnds {
+		return nil
+	}
+	return a.finish(t)
+}
+
+func (a *assembler) finish(t *assembly) error {
 	if !t.begun {
-		return
+		return nil
 	}
-	picture := t.Coded
-	if !t.lost {
-		picture.Units = unitsIn(slices.Clone(t.pes))
-	}
+	bytes, lost := slices.Clone(t.pes), t.lost
 	t.pes, t.begun, t.lost = t.pes[:0], false, false
-	a.give(picture)
+	return a.give(t.Coded, bytes, lost)
+}
+
+// flush gives up the last pictures of tracks that have come to their end.
+func (a *assembler) flush() (err error) {
+	for _, t := range a.tracks {
+		err = cmp.Or(err, a.finish(t))
+	}
+	return err
 }
 
 func unitsIn(picture []byte) (units [][]byte) {
@@ -103,11 +128,16 @@ func unitsIn(picture []byte) (units [][]byte) {
 	return units
 }
 
-// flush gives up the last pictures of a stream that has come to its end.
-func (a *assembler) flush() {
-	for _, t := range a.tracks {
-		a.finish(t)
+// isOnePicture tells whether some bytes of H.264 or HEVC begin with a unit, and have at most one slice that begins a picture.
+func isOnePicture(codec astits.StreamType, coded []byte) bool {
+	firsts := 0
+	for unit := range startCodeUnits(coded) {
+		if len(unit) > 2 && (codec == astits.StreamTypeH264Video && unit[0]&0x1b == 1 && unit[1] >= 0x80 ||
+			codec == astits.StreamTypeH265Video && unit[0]>>1 < byte(h265.NALUType_VPS_NUT) && unit[2] >= 0x80) {
+			firsts++
+		}
 	}
+	return firsts <= 1 && bytes.HasPrefix(bytes.TrimLeft(coded, "\x00"), []byte{1})
 }
 
 func (p packet) hasStamps() bool {
@@ -115,23 +145,9 @@ func (p packet) hasStamps() bool {
 	return len(pes) > flagsAt && pes[flagsAt]&0x80 != 0
 }
 
-// codedTag takes the body of a picture's tag of FLV, if that is H.264. Parameters come in a tag of their own, and are given with the next picture.
-func (o *outputs) codedTag(decoded time.Duration, body []byte) {
-	const avc, headerBytes, beforeLists, lengthBytes, pictureType = 7, 5, 5, 4, 1
-	if len(body) <= headerBytes+beforeLists && hasParameters(Picture, body) || len(body) <= headerBytes || body[0]&0x8f != avc {
-		return
-	}
-	rest := slices.Clone(body[headerBytes:])
-	if hasParameters(Picture, body) {
-		o.parameters, rest = nil, rest[beforeLists:]
-		for range 2 { // the SPS, and the PPS
-			for range cutNumber(&rest, 1) & 0x1f {
-				o.parameters = append(o.parameters, cutUnit(&rest, 2))
-			}
-		}
-	} else if body[1] == pictureType {
-		units := slices.AppendSeq(o.parameters, countedUnits(rest, lengthBytes))
-		o.parameters = nil
-		o.Coded(Coded{PTS: decoded + shownLater(body), DTS: decoded, Arrived: time.Now(), Units: slices.DeleteFunc(units, func(u []byte) bool { return len(u) == 0 })})
-	}
+// isStuffed tells whether its adaptation field is longer than its flags and a clock reference need.
+func (p packet) isStuffed() bool {
+	const hasAdaptation, hasClock, clockBytes, hasOthers = 0x20, 0x10, 6, 0x0f
+	length, flags := int(p[4]), p[5]
+	return p[3]&hasAdaptation != 0 && (length == 0 || flags == 0 || flags&hasOthers == 0 && length > 1+clockBytes*int(flags&hasClock/hasClock))
 }

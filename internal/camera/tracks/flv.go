@@ -2,6 +2,7 @@ package tracks
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/asticode/go-astits"
 )
 
 const (
@@ -41,7 +44,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		return err
 	}
 	var codecs [kinds]string
-	var parameters [kinds]string
+	var parameters [kinds][]byte // the tag of each one's sequence header
 	for tag := []byte(nil); ; {
 		head, err := in.Peek(tagHeaderBytes)
 		if len(head) > 0 && errors.Is(err, io.EOF) {
@@ -69,29 +72,50 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		if kind == Picture && out.Read != nil && !hasParameters(kind, tag[tagHeaderBytes:][:size]) {
 			out.Read(stamp)
 		}
-		if kind == Picture {
-			out.markTag(stamp, tag[tagHeaderBytes:][:size])
-		}
-		if kind == Picture && out.Coded != nil {
-			out.codedTag(stamp, tag[tagHeaderBytes:][:size])
-		}
-		var needed []byte // by any decoder of the track
-		if body := tag[tagHeaderBytes:][:size]; hasParameters(kind, body) && parameters[kind] != string(body) {
-			if kind == Sound || parameters[kind] != "" { // see colourWatch
-				codecs[kind] = ""
-			}
-			parameters[kind], needed = string(body), tag
-		}
+		body := tag[tagHeaderBytes:][:size]
+		anew := kind == Picture && out.pictureTag(stamp, body) && !out.unused[kind] || codec != codecs[kind]
+		needed := parameters[kind] // by any decoder of the track
 		if codec != codecs[kind] {
-			if err := out.start(Track{Kind: kind, Format: "flv", Codec: codec, Resume: append([]byte(flvHeaders[kind]), needed...)}, []byte(flvHeaders[kind])); err != nil {
+			needed, parameters[kind] = nil, nil
+		}
+		if hasParameters(kind, body) && (needed == nil || !bytes.Equal(needed[tagHeaderBytes:len(needed)-tagTrailerBytes], body)) {
+			anew, needed, parameters[kind] = anew || kind == Sound || needed != nil, nil, slices.Clone(tag)
+		}
+		if codecs[kind] = codec; anew {
+			t := Track{Kind: kind, Format: "flv", Codec: codec, Resume: append([]byte(flvHeaders[kind]), parameters[kind]...), Progressive: out.watch.look().progressive}
+			if err := out.start(t, append([]byte(flvHeaders[kind]), needed...)); err != nil {
 				return err
 			}
-			codecs[kind] = codec
 		}
+		out.unused[kind] = hasParameters(kind, body) && (anew || out.unused[kind])
 		if _, err := out.tracks[kind].Write(tag); err != nil { // whole, since a new reader can join only at a tag
 			return err
 		}
 	}
+}
+
+// pictureTag takes the body of one. That of H.264 has its type, by how much it is shown later than it is decoded, and then parameters or
+// units. It tells whether the decoder must start again.
+func (o *outputs) pictureTag(decoded time.Duration, body []byte) (changed bool) {
+	const avc, headerBytes, lengthBytes, pictureType = 7, 5, 4, 1
+	if body[0]&0x8f != avc {
+		o.watch = nil
+		return false
+	} else if len(body) <= headerBytes {
+		return false
+	}
+	o.watch = cmp.Or(o.watch, &Watch{codec: astits.StreamTypeH264Video, lengthBytes: lengthBytes})
+	if hasParameters(Picture, body) {
+		o.watch.Parameters(body[headerBytes:])
+		return false
+	}
+	shown := decoded + time.Duration(int32(binary.BigEndian.Uint32(body[1:]))<<8>>8)*time.Millisecond
+	if _, changed = o.see(shown, body[headerBytes:]); o.Coded != nil && body[1] == pictureType {
+		units := slices.AppendSeq(o.watch.parameters, o.watch.units(slices.Clone(body[headerBytes:])))
+		o.watch.parameters = nil
+		o.Coded(Coded{PTS: shown, DTS: decoded, Arrived: time.Now(), Units: slices.DeleteFunc(units, func(u []byte) bool { return len(u) == 0 })})
+	}
+	return changed
 }
 
 // hasParameters tells whether the body of a tag is a sequence header.

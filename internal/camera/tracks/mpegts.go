@@ -8,9 +8,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/matroska"
 )
 
 const (
@@ -96,76 +99,154 @@ func readPacket(in *bufio.Reader, p packet) error {
 	}
 }
 
-func splitTS(in *bufio.Reader, out *outputs) error {
-	var tables tables
-	var playing [kinds]stream
-	var colours colourWatch
-	joins := joinWatch{counts: map[uint16]byte{}}
-	pictures := assembler{give: out.Coded}
-	for p := make(packet, packetBytes); ; {
-		if err := readPacket(in, p); err != nil {
-			if errors.Is(err, io.EOF) && out.Ended != nil { // a live stream may have been cut off anywhere
-				pictures.flush()
-			}
-			return cmp.Or(joins.release(out), err)
-		}
-		if joins.count(p); tables.read(p) {
-			in = tables.measure(in)
-			chosen, err := tables.choose(playing, out.Sound)
-			if err != nil {
-				return err
-			}
-			for kind, s := range chosen {
-				if err := out.follow(Kind(kind), playing[kind], s); err != nil {
-					return err
-				}
-			}
-			if !chosen[Picture].is(playing[Picture]) {
-				colours = colourWatch{}
-			}
-			if playing = chosen; out.Coded != nil {
-				pictures.list(tables.programmes)
-			}
-		}
-		pictures.take(p)
-		for kind, s := range playing {
-			if s.codec == "" || s.ElementaryPID != p.pid() {
-				continue
-			}
-			p.hideWrap()
-			p.setPID(trackPID)
-			if Kind(kind) == Picture && out.Read != nil && p.startsUnit() {
-				_, dts := p.stamps()
-				out.Read(time.Duration(dts) * time.Millisecond / 90)
-			}
-			if out.Ended != nil {
-				if kept, err := joins.part(out, Kind(kind), p, playing); err != nil {
-					return err
-				} else if kept {
-					break
-				}
-			}
-			if err := out.pass(Kind(kind), s, &colours, p); err != nil {
-				return err
-			}
-			break
-		}
-	}
+// transport follows one stream of MPEG-TS.
+type transport struct {
+	*outputs
+	tables   tables
+	playing  [kinds]stream
+	joins    joinWatch
+	pictures assembler
+	// whole, unless nil, describes pictures that are handed on as packets.
+	whole *Described
+	// held has the packets of the picture that is being gathered. If they are not to be whole, it has them only up to the first slice, which
+	// adds no delay, and head has their payload.
+	held, head []byte
 }
 
-func (o *outputs) pass(kind Kind, s stream, colours *colourWatch, p packet) error {
-	packets, changed := colours.take(s.StreamType, p)
-	if unitReaders[s.StreamType] != nil && len(packets) > 0 && packet(packets).startsUnit() {
-		pts, _ := packet(packets[:packetBytes]).stamps()
-		o.markPicture(time.Duration(pts)*time.Millisecond/90, s.StreamType, startCodeUnits(colours.payload))
+// wholeCodecs can be handed on so.
+var wholeCodecs = map[astits.StreamType]string{astits.StreamTypeH264Video: matroska.H264, astits.StreamTypeH265Video: matroska.HEVC}
+
+// maxHeadBytes is more than the parameter sets and messages that come before a picture's first slice.
+const maxHeadBytes = 64 * packetBytes
+
+func splitTS(in *bufio.Reader, out *outputs) (err error) {
+	t := &transport{outputs: out, joins: joinWatch{counts: map[uint16]byte{}}}
+	t.pictures.give = t.gathered
+	for p := make(packet, packetBytes); err == nil; {
+		if err := readPacket(in, p); err != nil {
+			if errors.Is(err, io.EOF) && out.Ended != nil || t.whole != nil { // a live stream may have been cut off anywhere, which a decoder conceals
+				err = cmp.Or(t.pictures.flush(), err)
+			}
+			return cmp.Or(t.joins.release(out), err)
+		}
+		if t.joins.count(p); t.tables.read(p) {
+			in = t.tables.measure(in)
+			err = t.choose()
+		}
+		gathering, failure := t.pictures.take(p)
+		if err = cmp.Or(err, failure); err == nil {
+			err = cmp.Or(t.route(p), t.pictures.settle(gathering))
+		}
 	}
-	if changed && !o.unused[kind] {
-		if err := o.follow(kind, stream{}, s); err != nil {
+	return err
+}
+
+// choose follows the tables.
+func (t *transport) choose() error {
+	chosen, err := t.tables.choose(t.playing, t.Sound)
+	picture := chosen[Picture]
+	if err == nil && !picture.is(t.playing[Picture]) {
+		if t.whole != nil {
+			err = t.pictures.flush()
+		}
+		t.whole, t.watch, t.held, t.head = nil, nil, nil, nil
+		if unitReaders[picture.StreamType] != nil {
+			t.watch = &Watch{codec: picture.StreamType}
+		}
+		if codec := wholeCodecs[picture.StreamType]; codec != "" && t.Live && t.Coded == nil {
+			t.whole, err = &Described{Track: matroska.Track{Codec: codec}, Name: picture.codec}, cmp.Or(err, t.end(Picture))
+			t.pictures.list(picture.ElementaryPID)
+		} else if err == nil {
+			err = t.follow(Picture, t.playing[Picture], picture)
+		}
+	}
+	if err == nil {
+		err = t.follow(Sound, t.playing[Sound], chosen[Sound])
+	}
+	if t.playing = chosen; t.whole == nil {
+		t.pictures.list(t.passed()...)
+	}
+	return err
+}
+
+// passed is the PIDs whose pictures are Coded.
+func (t *transport) passed() (pids []uint16) {
+	for _, g := range t.tables.programmes {
+		for _, es := range g.streams {
+			if t.Coded != nil && es.StreamType == astits.StreamTypeH264Video {
+				pids = append(pids, es.ElementaryPID)
+			}
+		}
+	}
+	return pids
+}
+
+// gathered takes a picture from the assembler. If a muxer proves not to begin a PES with stamps at each, it is left to ffmpeg to find them.
+func (t *transport) gathered(c Coded, coded []byte, lost bool) error {
+	if t.Coded != nil {
+		if !lost {
+			c.Units = unitsIn(coded)
+		}
+		t.Coded(c)
+	}
+	if t.whole == nil {
+		return nil
+	}
+	held := t.held
+	if t.held = t.held[:0]; lost || isOnePicture(t.watch.codec, coded) {
+		return t.packet(Picture, Packet{Track: t.whole, Stamp: c.PTS, Bytes: coded})
+	}
+	t.whole, t.held = nil, nil
+	err := t.follow(Picture, stream{}, t.playing[Picture])
+	for ; len(held) > 0 && err == nil; held = held[packetBytes:] {
+		err = t.pass(Picture, held[:packetBytes])
+	}
+	return err
+}
+
+// route takes a packet to its track, if that plays.
+func (t *transport) route(p packet) error {
+	kind := Kind(slices.IndexFunc(t.playing[:], func(s stream) bool { return s.codec != "" && s.ElementaryPID == p.pid() }))
+	if kind < 0 {
+		return nil
+	}
+	p.hideWrap()
+	p.setPID(trackPID)
+	if kind == Picture && t.Read != nil && p.startsUnit() {
+		_, dts := p.stamps()
+		t.Read(time.Duration(dts) * time.Millisecond / 90)
+	}
+	if t.Ended != nil {
+		if kept, err := t.joins.part(t.outputs, kind, p, t.playing); kept || err != nil {
 			return err
 		}
 	}
-	o.unused[kind] = o.unused[kind] && len(packets) == 0
-	_, err := o.buffers[kind].Write(packets)
+	if kind == Picture && t.whole != nil {
+		if len(t.held) < 2*maxPictureBytes {
+			t.held = append(t.held, p...)
+		}
+		return nil
+	}
+	return t.pass(kind, p)
+}
+
+// pass hands a packet on as it is.
+func (t *transport) pass(kind Kind, p packet) error {
+	if kind == Picture && t.watch != nil && (len(t.held) > 0 || p.startsUnit()) {
+		t.held, t.head = append(t.held, p...), append(t.head, p.payload()...)
+		if _, sliceDue := readPreamble(t.watch.codec, startCodeUnits(t.head)); sliceDue && len(t.held) < maxHeadBytes {
+			return nil
+		}
+		pts, _ := packet(t.held[:packetBytes]).stamps()
+		_, changed := t.see(time.Duration(pts)*time.Millisecond/90, t.head)
+		if p, t.held, t.head = t.held, t.held[:0], t.head[:0]; changed && !t.unused[kind] {
+			if err := t.follow(kind, stream{}, t.playing[kind]); err != nil {
+				return err
+			}
+		}
+	}
+	t.unused[kind] = false
+	_, err := t.buffers[kind].Write(p)
 	return err
 }
 

@@ -30,67 +30,67 @@ type Packet struct {
 	Filmed time.Time
 }
 
-// Receiver is a Splitter for packets. It opens each track in Matroska.
+// Receiver is a Splitter for packets.
 type Receiver struct {
-	out     outputs
-	colours *PacketColours // nil if the decoder's tags can be trusted
-	tags    *Colours
-	orders  map[*Described]*order
+	out    outputs
+	mark   func(timeline.Mark)
+	orders map[*Described]*order
 }
 
-// Receiver makes one. Close it after use.
+// Receiver makes one. Close it after use. Capture times are only those of the protocol, which a time code in a picture would overrule.
 func (s Splitter) Receiver() *Receiver {
-	return &Receiver{out: outputs{Splitter: s}, orders: map[*Described]*order{}}
+	r := &Receiver{out: outputs{Splitter: s}, mark: s.Mark, orders: map[*Described]*order{}}
+	r.out.Mark = nil
+	return r
 }
-
-var watchedCodecs = map[string]string{matroska.H264: "h264", matroska.HEVC: "hevc", matroska.MPEG2: "mpeg2video"}
 
 // Take passes on the source's next packet, whose bytes it may keep.
 func (r *Receiver) Take(p Packet) error {
-	kind, wanted := Sound, max(1, r.out.Sound)
-	if p.Track.IsPicture() {
-		kind, wanted = Picture, 1
-	}
 	if p.Track.Codec == matroska.H264 && r.out.Coded != nil {
 		r.out.Coded(r.coded(p))
 	}
-	if p.Track.Number != wanted {
+	switch {
+	case !p.Track.IsPicture() && p.Track.Number == max(1, r.out.Sound):
+		return r.out.packet(Sound, p)
+	case !p.Track.IsPicture() || p.Track.Number != 1:
 		return nil
+	case !p.Filmed.IsZero() && r.mark != nil:
+		r.mark(timeline.Mark{Stamp: p.Stamp, Filmed: p.Filmed})
+	}
+	if r.out.watch == nil {
+		r.out.watch = WatchOf(p.Track.Codec)
+	}
+	return r.out.packet(Picture, p)
+}
+
+// neverInterlaced are the codecs that have no fields.
+var neverInterlaced = []string{"V_VP8", "V_VP9", "V_AV1"}
+
+// packet hands one on in Matroska, where the decoder need not wait for the next to find its end.
+func (o *outputs) packet(kind Kind, p Packet) error {
+	opens := o.tracks[kind] == nil
+	if kind == Picture && o.watch != nil {
+		said, changed := o.see(p.Stamp, p.Bytes)
+		if opens && !said.opens {
+			return nil
+		}
+		opens = opens || changed
 	}
 	var bytes bytes.Buffer
 	w := matroska.Writer{To: &bytes}
-	if opens := r.out.tracks[kind] == nil; kind == Picture && r.watch(p, opens) || opens {
+	if opens {
 		_ = w.Begin(p.Track.Track) // a buffer never fails
 		header := slices.Clone(bytes.Bytes())
-		if err := r.out.start(Track{Kind: kind, Format: "matroska", Codec: p.Track.Name, Resume: header, Config: p.Track.Private}, header); err != nil {
+		t := Track{Kind: kind, Format: "matroska", Codec: p.Track.Name, Resume: header, Config: p.Track.Private}
+		t.Progressive = o.watch.look().progressive || slices.Contains(neverInterlaced, p.Track.Codec)
+		if err := o.start(t, header); err != nil {
 			return err
 		}
 		bytes.Reset()
 	}
 	_ = w.Block(0, p.Stamp, true, p.Bytes)
-	_, err := r.out.tracks[kind].Write(bytes.Bytes()) // whole, since a new reader can join only at a packet
+	_, err := o.tracks[kind].Write(bytes.Bytes()) // whole, since a new reader can join only at a packet
 	return err
-}
-
-// watch takes in what a picture says, and tells whether its colour tags are new. See colourWatch.
-func (r *Receiver) watch(p Packet, first bool) (changed bool) {
-	if !p.Filmed.IsZero() && r.out.Mark != nil {
-		r.out.Mark(timeline.Mark{Stamp: p.Stamp, Filmed: p.Filmed})
-	}
-	if first {
-		r.colours = WatchPackets(watchedCodecs[p.Track.Codec])
-	}
-	if r.colours == nil {
-		return false
-	}
-	tags, captions, known := r.colours.Picture(p.Bytes)
-	if captions != nil && r.out.Captions != nil {
-		r.out.Captions(p.Stamp, captions)
-	}
-	if changed = known && r.tags != nil && tags != *r.tags; known {
-		r.tags = &tags
-	}
-	return changed
 }
 
 func (r *Receiver) coded(p Packet) Coded {

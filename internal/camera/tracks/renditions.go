@@ -60,7 +60,7 @@ func (t *tables) measure(in *bufio.Reader) *bufio.Reader {
 		if p.startsUnit() && wanted[pid] != 0 {
 			head, pictures = []byte{}, pictures+1
 		}
-		if head == nil || len(head) > maxHeldBytes {
+		if head == nil || len(head) > maxHeadBytes {
 			continue
 		}
 		heads[pid] = append(head, p.payload()...)

@@ -3,15 +3,11 @@ package tracks
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
-	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 // The SEI messages in which a picture may state its time of day.
@@ -27,16 +23,6 @@ var misbNames = []string{"MISPmicrosectime", "\xa8\x68\x7d\xd4\xd7\x59\x37\x58\x
 // timeWatch reads when a track's pictures say that they were filmed.
 type timeWatch struct{ vui *h264.SPS_VUI }
 
-func (o *outputs) markPicture(stamp time.Duration, codec astits.StreamType, units iter.Seq[[]byte]) {
-	said, _ := readPreamble(codec, units)
-	if at := o.times.filmed(codec, said, time.Now()); !at.IsZero() && o.Mark != nil {
-		o.Mark(timeline.Mark{Stamp: stamp, Filmed: at})
-	}
-	if data := said.captions(); data != nil && o.Captions != nil {
-		o.Captions(stamp, data)
-	}
-}
-
 // captions is the cc_data of ATSC A/53, or nil.
 func (p preamble) captions() (data []byte) {
 	const registered, atsc = 4, "\xb5\x00\x31GA94\x03"
@@ -48,29 +34,8 @@ func (p preamble) captions() (data []byte) {
 	return data
 }
 
-// markTag takes the body of a picture's tag of FLV, if that is H.264: its type, by how much it is shown later than it is decoded, and units.
-func (o *outputs) markTag(decoded time.Duration, body []byte) {
-	const avc, headerBytes, beforeSPS, lengthBytes = 7, 5, 6, 4
-	if len(body) < headerBytes+beforeSPS || body[0]&0x8f != avc {
-		return
-	}
-	units := countedUnits(body[headerBytes:], lengthBytes)
-	if hasParameters(Picture, body) {
-		sps := body[headerBytes+beforeSPS:]
-		units = slices.Values([][]byte{cutUnit(&sps, 2)})
-	}
-	o.markPicture(decoded+shownLater(body), astits.StreamTypeH264Video, units)
-}
-
-func shownLater(body []byte) time.Duration {
-	return time.Duration(int32(binary.BigEndian.Uint32(body[1:]))<<8>>8) * time.Millisecond
-}
-
 // filmed is zero if a picture states no time.
 func (w *timeWatch) filmed(codec astits.StreamType, said preamble, now time.Time) (at time.Time) {
-	if said.sps != nil {
-		w.vui = said.vui
-	}
 	for _, m := range said.messages {
 		switch {
 		case m.kind == unregistered && len(m.body) >= 28 && (bytes.HasPrefix(m.body, []byte(misbNames[0])) || bytes.HasPrefix(m.body, []byte(misbNames[1]))):

@@ -1,8 +1,8 @@
 // Package tracks picks a picture and its sound out of MPEG-TS or FLV, and follows them for as long as the stream lasts.
 //
 // In these two formats a track can appear, move or change its codec at any time, and ffmpeg picks its tracks only once.
-// So each track is handed on as a stream of its own, in the same format, which ends when another track takes its place.
-// Packets pass as they come, so this adds no delay.
+// So each track is handed on as a stream of its own, which ends when another track takes its place. The packets of a protocol with no
+// container go the same way. Nothing waits for the packet after it, so this adds no delay.
 package tracks
 
 import (
@@ -38,6 +38,8 @@ type Track struct {
 	Resume []byte
 	// Config is what its decoder is set up with, if that is not in its packets.
 	Config []byte
+	// Progressive says that none of its pictures is interlaced.
+	Progressive bool
 }
 
 // HasFields tells whether its codec may code each field as a picture.
@@ -69,6 +71,8 @@ type Splitter struct {
 	// Sound is the number of the programme's sound that is wanted, counted from 1. Zero is the first.
 	Sound int
 	Open  Open
+	// Live has the pictures of H.264 and HEVC in MPEG-TS handed on whole, as packets are. ffmpeg would hold two more back to find their ends.
+	Live bool
 	// Ended is for a recording, which may have been joined from pieces. Between any two it is called for the sound and then for the
 	// pictures, as soon as that kind's last track is closed.
 	Ended func(Kind)
@@ -123,11 +127,10 @@ func split(stream io.Reader, out *outputs) error {
 // outputs is the open track of each kind.
 type outputs struct {
 	Splitter
-	parameters [][]byte // see codedTag
-	times      timeWatch
-	tracks     [kinds]io.WriteCloser
-	unused     [kinds]bool // the track has had no packet yet
-	buffers    [kinds]bufio.Writer
+	watch   *Watch // of the pictures, or nil
+	tracks  [kinds]io.WriteCloser
+	unused  [kinds]bool // the track has had no packet yet
+	buffers [kinds]bufio.Writer
 }
 
 func (o *outputs) start(t Track, header []byte) error {

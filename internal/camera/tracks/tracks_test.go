@@ -113,7 +113,9 @@ func FuzzSplit(f *testing.F) {
 	for _, stream := range examples(f) {
 		f.Add(stream)
 	}
+	f.Add(slices.Concat(pesList(f, slices.Repeat([]string{sps + firstSlice}, provenEnds+2)...)...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		_, _ = story(t, bytes.NewReader(stream)) // it must neither panic nor leave a track open
+		_ = Splitter{Live: true, Open: func(Track) (io.WriteCloser, error) { return new(kept), nil }}.Split(bytes.NewReader(stream))
 	})
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
-// maxHeldBytes is more than the parameter sets and messages that come before a picture's first slice.
-const maxHeldBytes = 64 * packetBytes
-
 // firstStreamID is where the start codes of a PES's own header begin.
 const firstStreamID = 0xbc
 
@@ -22,51 +19,10 @@ type Colours struct {
 	Primaries, Transfer, Matrix uint8
 }
 
-// told is what a track has said of its colours so far.
-type told struct {
-	sps      *Colours // nil until one has come
-	transfer uint8    // as in a preamble
-}
-
-func (t *told) hear(said preamble) {
-	if said.sps != nil && (said.key || t.sps == nil || *said.sps != *t.sps) {
-		t.sps, t.transfer = said.sps, said.transfer
-	}
-}
-
-func (t *told) colours() Colours {
-	c := *t.sps
-	c.Transfer = cmp.Or(t.transfer, c.Transfer)
-	return c
-}
-
-// colourWatch finds the pictures with which a track's colour tags change. ffmpeg's decoders keep the last tags when new parameters have
-// none, so the track must start again there.
-//
-// It holds each picture's packets back up to its first slice. That adds no delay, since nothing can be decoded sooner.
-type colourWatch struct {
-	holding          bool
-	packets, payload []byte
-	told
-}
-
-// take returns the packets that are to be passed on now, and whether they begin with other tags than those before.
-func (w *colourWatch) take(codec astits.StreamType, p packet) (packets []byte, changed bool) {
-	if unitReaders[codec] == nil || !w.holding && !p.startsUnit() {
-		return p, false
-	}
-	if !w.holding {
-		w.holding, w.packets, w.payload = true, w.packets[:0], w.payload[:0]
-	}
-	w.packets, w.payload = append(w.packets, p...), append(w.payload, p.payload()...)
-	said, sliceDue := readPreamble(codec, startCodeUnits(w.payload))
-	if sliceDue && len(w.packets) < maxHeldBytes {
-		return nil, false
-	}
-	before := w.told
-	w.holding = false
-	w.hear(said)
-	return w.packets, before.sps != nil && w.colours() != before.colours()
+// look is what a decoder is set up for.
+type look struct {
+	Colours
+	progressive bool // no picture can be interlaced
 }
 
 var startCode = []byte{0, 0, 1}
@@ -92,8 +48,9 @@ func readPreamble(codec astits.StreamType, units iter.Seq[[]byte]) (said preambl
 
 // preamble is what the NAL units of a picture say, up to its first slice.
 type preamble struct {
-	sps         *Colours // nil if it has none
-	transfer    uint8    // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
+	sps         *look // nil if it has none that can be read
+	opens       bool  // it has one, so a decoder can begin
+	transfer    uint8 // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
 	sliced, key bool
 	vui         *h264.SPS_VUI // of that SPS, if it is H.264's
 	messages    []seiMessage
@@ -109,9 +66,9 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 	astits.StreamTypeMPEG2Video: func(unit []byte, p *preamble) {
 		const picture, sequence, extension, displayWithColours = 0x00, 0xb3, 0xb5, 0x21
 		if unit[0] == sequence {
-			p.sps = new(Colours)
+			p.sps, p.opens = new(look), true
 		} else if unit[0] == extension && len(unit) > 4 && unit[1]&0xf1 == displayWithColours {
-			p.sps = &Colours{false, unit[2], unit[3], unit[4]}
+			p.sps = &look{Colours: Colours{false, unit[2], unit[3], unit[4]}}
 		}
 		p.sliced = unit[0] == picture
 	},
@@ -119,20 +76,22 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		kind := h264.NALUType(unit[0] & 0x1f)
 		if sps := new(h264.SPS); kind == h264.NALUTypeSPS && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h264.SPS_VUI{})
-			p.vui, p.sps = v, &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+			p.vui, p.sps = v, &look{Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}, sps.FrameMbsOnlyFlag && !v.PicStructPresentFlag}
 		} else if kind == h264.NALUTypeSEI {
 			p.readMessages(unit[1:])
 		}
+		p.opens = p.opens || kind == h264.NALUTypeSPS
 		p.sliced, p.key = h264.NALUTypeNonIDR <= kind && kind <= h264.NALUTypeIDR, kind == h264.NALUTypeIDR
 	},
 	astits.StreamTypeH265Video: func(unit []byte, p *preamble) {
 		kind := h265.NALUType(unit[0] >> 1)
 		if sps := new(h265.SPS); kind == h265.NALUType_SPS_NUT && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h265.SPS_VUI{})
-			p.sps = &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+			p.sps = &look{Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}, !v.FieldSeqFlag && !v.FrameFieldInfoPresentFlag}
 		} else if kind == h265.NALUType_PREFIX_SEI_NUT && len(unit) > 2 {
 			p.readMessages(unit[2:])
 		}
+		p.opens = p.opens || kind == h265.NALUType_SPS_NUT
 		p.sliced, p.key = kind < h265.NALUType_VPS_NUT, kind == h265.NALUType_IDR_W_RADL || kind == h265.NALUType_IDR_N_LP
 	},
 }
