@@ -10,5 +10,5 @@ import (
 
 // RunAs is Run for either encoder of a feed whose camera needs no key.
 func RunAs(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, standby bool) error {
-	return run(ctx, client, v, feed, func() string { return testKey }, new(node.Loop), "", nil, standby)
+	return run(ctx, client, v, feed, func() string { return testKey }, new(node.Loop), "", newMeter(feed.Name, 1), standby)
 }

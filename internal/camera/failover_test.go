@@ -51,6 +51,15 @@ func TestAPassedLadderPlaysOnAndIsCutWholeWithItsAngleWhenItsEncoderDies(t *test
 		}
 		return nil
 	})
+	rig.Eventually(t, func() error {
+		measured := func(s ingest.Status) bool {
+			return s.Name == "net" && s.Signal != nil && s.Signal.FPS == 30 && 250 < s.Signal.Kbps && s.Signal.Kbps < 500 && -24 < s.Signal.PeakDBFS && s.Signal.PeakDBFS < -16
+		}
+		if feeds, err := operator.Feeds(t.Context()); !slices.ContainsFunc(feeds, measured) {
+			return fmt.Errorf("the signal is not told in %+v: %w", feeds, err)
+		}
+		return nil
+	})
 	goal := media.InstantOf(time.Now())
 	kill()
 	time.Sleep(time.Second) // the play goes on

@@ -3,12 +3,14 @@ package camera
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
@@ -25,10 +27,17 @@ const peakTime = 2 * time.Second
 type meter struct {
 	feed string
 
-	mu       sync.Mutex
-	bytes    map[media.Track]int
-	pictures int
-	peaks    []peak // by sound
+	mu    sync.Mutex
+	bytes map[media.Track]int
+	received
+	readings []received // at the starts of the last segments
+	peaks    []peak     // by sound
+}
+
+// received counts what has come from the source.
+type received struct {
+	pictures, codedBytes int
+	by                   time.Time
 }
 
 // peak has the loudest samples of a stretch of peakTime, and of the one before it.
@@ -45,6 +54,11 @@ func (p *peak) turn() {
 	}
 }
 
+func (p *peak) dBFS() int {
+	p.turn()
+	return int(math.Round(20 * math.Log10(max(0.5, float64(max(p.now, p.earlier)))/(1<<15))))
+}
+
 func newMeter(feed string, sounds int) *meter {
 	return &meter{feed: feed, bytes: map[media.Track]int{}, peaks: make([]peak, sounds)}
 }
@@ -58,6 +72,25 @@ func (m *meter) update(change func()) {
 }
 
 func (m *meter) picture() { m.update(func() { m.pictures++ }) }
+
+func (m *meter) coded(bytes int) { m.update(func() { m.codedBytes += bytes }) }
+
+// signal is to be asked as each segment begins, and goes by the last two. It is nil for the first after a pause.
+func (m *meter) signal() (s *ingest.Signal) {
+	m.update(func() {
+		m.by = time.Now()
+		m.readings = slices.DeleteFunc(m.readings, func(r received) bool { return m.by.Sub(r.by) > 5*plan.SegmentTime/2 })
+		m.readings = append(m.readings, m.received)
+		first := m.readings[0]
+		if seconds := m.by.Sub(first.by).Seconds(); seconds >= plan.SegmentTime.Seconds()/2 {
+			s = &ingest.Signal{
+				Kbps: plan.Kbps(float64(m.codedBytes-first.codedBytes) * 8 / 1000 / seconds), FPS: int(math.Round(float64(m.pictures-first.pictures) / seconds)),
+				PeakDBFS: m.peaks[0].dBFS(),
+			}
+		}
+	})
+	return s
+}
 
 // hear takes samples of 16 bits.
 func (m *meter) hear(sound int, samples []byte) {
@@ -102,10 +135,7 @@ func (ms *meters) Collect(to chan<- prometheus.Metric) {
 				all = append(all, prometheus.MustNewConstMetric(bytesMetric, prometheus.CounterValue, float64(bytes), m.feed, t.String()))
 			}
 			for i := range m.peaks {
-				p := &m.peaks[i]
-				p.turn()
-				level := math.Round(20 * math.Log10(max(0.5, float64(max(p.now, p.earlier)))/(1<<15)))
-				all = append(all, prometheus.MustNewConstMetric(levelMetric, prometheus.GaugeValue, level, m.feed, (media.FirstSound+media.Track(i)).String()))
+				all = append(all, prometheus.MustNewConstMetric(levelMetric, prometheus.GaugeValue, float64(m.peaks[i].dBFS()), m.feed, (media.FirstSound+media.Track(i)).String()))
 			}
 		})
 	}

@@ -37,3 +37,24 @@ func TestTheMetricsHaveEachTracksBytesAndASoundsRecentPeak(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSignalIsThatOfTheLastTwoSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMeter("main", 1)
+		var got []string
+		for _, rate := range []int{50, 50, 30, 30, 0, 0, 25} {
+			if rate > 0 {
+				got = append(got, fmt.Sprint(m.signal()))
+			}
+			for range 2 * rate {
+				m.picture()
+				m.coded(2500)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		const want = "<nil>; 1000 kbit/s, 50 fps, silent; 1000 kbit/s, 50 fps, silent; 800 kbit/s, 40 fps, silent; <nil>"
+		if strings.Join(got, "; ") != want {
+			t.Errorf("got %q", got)
+		}
+	})
+}

@@ -137,6 +137,7 @@ func (s *passedStream) read(ctx context.Context, in input) (gave bool, err error
 	watchdog := time.AfterFunc(startTime, func() { fail(errors.New("no picture of H.264 arrives")) })
 	defer watchdog.Stop()
 	d := decode.New(decode.Size{}, in.live, s.log)
+	d.Received = s.meter.coded
 	if d.Passes, d.Told, d.Mute = true, s.told(), s.number > 0; !d.Mute {
 		s.sides.connect(d, in.live)
 	}

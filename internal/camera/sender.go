@@ -106,7 +106,9 @@ func (s *sender) send(f parter, filmed time.Time) error {
 			}
 		}
 		f.declare(&s.feed)
-		s.meter.part(s.feed, part)
+		if s.meter.part(s.feed, part); len(s.parts) == 0 {
+			s.feed.Signal = s.meter.signal()
+		}
 		s.feed.Revised = false
 		s.audit.baseline.followClock(filmed, s.skew)
 		wasBehind := s.audit.behind()

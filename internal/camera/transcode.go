@@ -152,7 +152,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		beliefs: rate.Sometimes{Interval: warnEvery},
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
-	f.decoder.Told, f.decoder.EachField = t.told, t.fps >= decode.FieldRate
+	f.decoder.Told, f.decoder.EachField, f.decoder.Received = t.told, t.fps >= decode.FieldRate, t.meter.coded
 	f.repeats = cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	if t.sides != nil {

@@ -47,8 +47,36 @@ type Feed struct {
 	FinalAt int `json:"final_at,omitempty"`
 	// Doubts names footage whose dates may be wrong. A cut of it says so.
 	Doubts media.Doubts `json:"doubts,omitzero"`
+	// Signal is what the encoder has lately measured of its source.
+	Signal *Signal `json:"signal,omitempty"`
 	// Revised says that the dates or the doubts have changed since the last part, so that the next waits for a declaration.
 	Revised bool `json:"-"`
+}
+
+// Signal is what a camera sends, for operators to see.
+type Signal struct {
+	// Kbps is the bitrate of its coded pictures, and FPS their rate. Either is 0 if it has none.
+	Kbps plan.Kbps `json:"kbps"`
+	FPS  int       `json:"fps"`
+	// PeakDBFS is the loudest sample of its first sound, and SilentDBFS for none.
+	PeakDBFS int `json:"peak_dbfs"`
+}
+
+// SilentDBFS is under the least that 16 bits can hold.
+const SilentDBFS = -96
+
+func (s Signal) String() string {
+	var words string
+	if s.Kbps > 0 {
+		words = fmt.Sprintf("%d kbit/s, ", s.Kbps)
+	}
+	if s.FPS > 0 {
+		words += fmt.Sprintf("%d fps, ", s.FPS)
+	}
+	if s.PeakDBFS <= SilentDBFS {
+		return words + "silent"
+	}
+	return words + fmt.Sprintf("sound at %d dBFS", s.PeakDBFS)
 }
 
 // Side declares a side track. Its fields are those of a media.Rendition.
@@ -125,6 +153,8 @@ type Status struct {
 	CaptureTimes string `json:"capture_times,omitempty"`
 	// BlackedOutFrom, unless nil, says that fans cannot get a live take. From that position on, only a cut that overrides blackouts can have it.
 	BlackedOutFrom *media.Position `json:"blacked_out_from,omitempty"`
+	// Signal is what the encoder has declared to this origin in the last seconds. Only the list has it.
+	Signal *Signal `json:"signal,omitempty"`
 	// Standby says that a second encoder is ready to take the camera over. Only the list has it.
 	Standby bool `json:"standby,omitempty"`
 	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.

@@ -204,6 +204,6 @@ func refusedForGood(err error) bool {
 
 // sameTake tells whether two declarations differ only in what may change within a take.
 func (f Feed) sameTake(other Feed) bool {
-	f.Dates, f.FinalAt, f.Doubts, f.Began, f.Revised = other.Dates, other.FinalAt, other.Doubts, other.Began, other.Revised
+	f.Dates, f.FinalAt, f.Doubts, f.Began, f.Revised, f.Signal = other.Dates, other.FinalAt, other.Doubts, other.Began, other.Revised, other.Signal
 	return reflect.DeepEqual(f, other)
 }

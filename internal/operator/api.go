@@ -2,7 +2,10 @@
 // a terminal. The console's page reads the same messages.
 package operator
 
-import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+import (
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
 
 // ServerName is the name that a client with a certificate asks for in its TLS handshake. Under any other name a
 // console shows its public certificate and wants the password, so that no browser is asked for a certificate.
@@ -140,6 +143,8 @@ type Camera struct {
 	LostLately bool  `json:"lost_lately,omitempty"`
 	// CaptureTimes is as in an ingest.Status.
 	CaptureTimes string `json:"capture_times,omitempty"`
+	// Signal is what one that is on the air sends, if its encoder tells.
+	Signal *ingest.Signal `json:"signal,omitempty"`
 	// Standby is nil unless the venue file gives it a second encoder. It then says whether that is ready to take over.
 	Standby *bool `json:"standby,omitempty"`
 }

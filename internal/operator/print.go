@@ -55,6 +55,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 		if c.OnAir && c.CaptureTimes != "" {
 			c.State += ", capture times " + c.CaptureTimes
 		}
+		if c.Signal != nil {
+			c.State += "; " + c.Signal.String()
+		}
 		fmt.Fprintf(w, "camera\t%s\t%s\n", c.Name, c.State)
 	}
 	if s.HallUnknown == "" {

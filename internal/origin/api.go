@@ -178,7 +178,9 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, run)
 	if f.Length == 0 {
 		d, _ := o.describe(id)
-		declared.Stamp, declared.After = d.Stamps.High, d.AfterCutoff
+		if declared.Stamp, declared.After = d.Stamps.High, d.AfterCutoff; err == nil && f.Signal != nil {
+			o.contacts.hearSignal(id, f.Signal)
+		}
 	} else {
 		declared.Short = o.short()
 	}
@@ -348,6 +350,7 @@ func (o *origin) serveList(r *http.Request) (int, any, error) {
 			for _, s := range list {
 				all = append(all, statusOf(now, s))
 				all[len(all)-1].Standby = s.Kind == media.Live && o.contacts.hasStandby(s.Feed)
+				all[len(all)-1].Signal = o.contacts.signalOf(s.ID())
 			}
 		}
 		if query.Has("removed") {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -18,8 +19,37 @@ import (
 // contacts has when the origin last heard each edge, and each camera's encoder. To have a camera's video shows less, since origins
 // copy from each other.
 type contacts struct {
-	mu      sync.Mutex // guards heardAt
+	mu      sync.Mutex // guards the rest
 	heardAt map[string]time.Time
+	signals map[media.ID]declaredSignal
+}
+
+type declaredSignal struct {
+	*ingest.Signal
+	at time.Time
+}
+
+// stale allows for a declaration that is late. Each segment begins with one.
+func (s declaredSignal) stale() bool { return time.Since(s.at) > 2*catalog.OffAirAfter }
+
+func (c *contacts) hearSignal(take media.ID, signal *ingest.Signal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.signals == nil {
+		c.signals = map[media.ID]declaredSignal{}
+	}
+	maps.DeleteFunc(c.signals, func(_ media.ID, s declaredSignal) bool { return s.stale() })
+	c.signals[take] = declaredSignal{signal, time.Now()}
+}
+
+// signalOf is nil unless the take's encoder has just declared one.
+func (c *contacts) signalOf(take media.ID) *ingest.Signal {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.signals[take]; !s.stale() {
+		return s.Signal
+	}
+	return nil
 }
 
 func (c *contacts) hear(name string) {

@@ -51,6 +51,13 @@ export interface Health {
   state: string;
 }
 
+/** What a camera sends. A rate is 0 if it has none, and silence is -96. */
+export interface Signal {
+  kbps: number;
+  fps: number;
+  peak_dbfs: number;
+}
+
 export interface Status {
   venue: string;
   ladder_kbps: number[];
@@ -94,6 +101,7 @@ export interface Status {
         blacked_out?: boolean;
         state: string;
         capture_times?: string;
+        signal?: Signal;
         slow_percent?: number;
         missing_ms?: number;
         lost_lately?: boolean;

@@ -1,7 +1,12 @@
 // The verdict at the top of the page, and the table of controllers, origins and cameras.
-import { type Health, NOT_KNOWN, type Status } from "./api";
+import { type Health, NOT_KNOWN, type Signal, type Status } from "./api";
 import { find, link, make, say } from "./dom";
 import { otherConsoles } from "./failover";
+
+function wordsOf({ kbps, fps, peak_dbfs }: Signal): string {
+  const sound = peak_dbfs > -96 ? `sound at ${peak_dbfs} dBFS` : "silent";
+  return [kbps > 0 && `${kbps} kbit/s`, fps > 0 && `${fps} fps`, sound].filter(Boolean).join(", ");
+}
 
 function row(role: string, node: Health): HTMLElement {
   return make(
@@ -29,7 +34,10 @@ export function showHealth(s: Status) {
     ...(s.cameras?.map((camera) =>
       row("camera", {
         ...camera,
-        state: camera.state + (camera.on_air && camera.capture_times ? `, capture times ${camera.capture_times}` : ""),
+        state:
+          camera.state +
+          (camera.on_air && camera.capture_times ? `, capture times ${camera.capture_times}` : "") +
+          (camera.signal ? `; ${wordsOf(camera.signal)}` : ""),
         healthy:
           camera.on_air && !camera.blacked_out && !camera.slow_percent && !camera.missing_ms && !camera.lost_lately,
       }),

@@ -91,6 +91,8 @@ type Decoder struct {
 	Others []*Decoder
 	// Captions may be too. It is that of a tracks.Splitter.
 	Captions func(stamp time.Duration, data []byte)
+	// Received may be replaced before the first use. It hears how many bytes of coded pictures have come.
+	Received func(bytes int)
 	// Facts may be replaced before the first use.
 	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
@@ -115,7 +117,7 @@ type Decoder struct {
 func New(size Size, live bool, log *slog.Logger) *Decoder {
 	d := &Decoder{
 		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, QueuedFrames),
-		Facts: new(Facts), openings: map[string]*opening{}, size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
+		Received: func(int) {}, Facts: new(Facts), openings: map[string]*opening{}, size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
 	}
 	d.live.Store(live)
 	return d

@@ -57,7 +57,8 @@ var (
 
 // retagger reads the copy.
 type retagger struct {
-	pipe syscall.RawConn
+	pipe     syscall.RawConn
+	received func(bytes int)
 
 	mu      sync.Mutex // guards the reading of the pipe, and all below
 	buffer  []byte
@@ -78,8 +79,8 @@ type coded struct {
 }
 
 // newRetagger takes ffmpeg's name for the codec.
-func newRetagger(pipe *os.File, codec string, captions func(time.Duration, []byte)) *retagger {
-	r := &retagger{buffer: make([]byte, 64<<10)}
+func newRetagger(pipe *os.File, codec string, captions func(time.Duration, []byte), received func(int)) *retagger {
+	r := &retagger{received: received, buffer: make([]byte, 64<<10)}
 	r.pipe, _ = pipe.SyscallConn() // which fails only for a nil file
 	if watch := tracks.WatchOf(codec); watch != nil {
 		r.demuxer = &nut.Demuxer{Parameters: watch.Parameters, Packet: func(p nut.Packet) {
@@ -117,7 +118,7 @@ func (r *retagger) watch() {
 func (r *retagger) drain(fd uintptr) (ended bool) {
 	for {
 		n, err := syscall.Read(int(fd), r.buffer)
-		if n > 0 && r.demuxer != nil {
+		if r.received(max(0, n)); n > 0 && r.demuxer != nil {
 			_, _ = r.demuxer.Write(r.buffer[:n]) // which never fails
 		} else if n <= 0 && !errors.Is(err, syscall.EINTR) {
 			return !errors.Is(err, syscall.EAGAIN)

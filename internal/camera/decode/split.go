@@ -23,6 +23,9 @@ func (d *Decoder) splitter(ctx context.Context, stream io.Reader) tracks.Splitte
 	if d.Passes {
 		s.Coded = func(picture tracks.Coded) {
 			d.saw.Store(true)
+			for _, unit := range picture.Units {
+				d.Received(len(unit))
+			}
 			send(ctx, d.Pictures, Frame{Coded: picture})
 		}
 	}

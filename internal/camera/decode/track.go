@@ -20,8 +20,9 @@ const restartEvery = time.Second
 // track decodes one track of a stream. A source fails with its picture, but goes on without its sound.
 type track struct {
 	tracks.Track
-	start func() (*process, error)
-	log   *slog.Logger
+	start    func() (*process, error)
+	log      *slog.Logger
+	received func(bytes int)
 
 	running *process // nil once it has ended
 	started time.Time
@@ -37,7 +38,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		} else if d.Mute {
 			return Skip(opened)
 		}
-		t := &track{Track: opened, log: d.log}
+		t := &track{Track: opened, log: d.log, received: d.Received}
 		t.centre.Store(opened.Codec == "AAC" && configHasCentre(opened.Config))
 		hasSound.CompareAndSwap(false, opened.Kind == tracks.Sound)
 		see := func(_ entry, picture Frame) {
@@ -68,7 +69,9 @@ func (t *track) restart(first []byte) (err error) {
 }
 
 func (t *track) Write(b []byte) (int, error) {
-	if strings.HasPrefix(t.Codec, "AAC") && t.Config == nil {
+	if t.Kind == tracks.Picture {
+		t.received(len(b))
+	} else if strings.HasPrefix(t.Codec, "AAC") && t.Config == nil {
 		if centre, found := centreIn(t.Format, b); found {
 			t.centre.Store(centre)
 		}

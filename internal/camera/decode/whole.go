@@ -141,7 +141,7 @@ func (a *attempt) release(ctx context.Context) bool {
 
 // seer gives what takes each picture. That corrects the colour tags and the stamp that the log has.
 func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAgain func()) func(entry, Frame) {
-	tags := newRetagger(p.Copy, opened.codec, a.Captions)
+	tags := newRetagger(p.Copy, opened.codec, a.Captions, a.Received)
 	p.passing.Go(tags.watch)
 	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && a.reopens(a.url)
 	var said stated

@@ -59,6 +59,9 @@ func judgeFootage(camera *operator.Camera, views []ingest.Status) {
 		if s.OnAir && s.SlowPercent == 0 {
 			slow = 0
 		}
+		if s.OnAir {
+			camera.Signal = cmp.Or(camera.Signal, s.Signal)
+		}
 		for _, seq := range s.Seqs {
 			held[seq] = true
 		}

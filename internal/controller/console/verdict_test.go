@@ -153,6 +153,17 @@ func TestTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
 	}
 }
 
+func TestTheStatusHasWhatACameraSendsFromWhicheverOriginKnows(t *testing.T) {
+	signal := &ingest.Signal{Kbps: 6700, FPS: 50, PeakDBFS: -18}
+	cameras := camerasOf(new(venue.Venue), [][]ingest.Status{
+		{{Name: "main", OnAir: true, LastOnAir: 1}, {Name: "net", LastOnAir: 1, SilentMs: 4000, Signal: signal}},
+		{{Name: "main", OnAir: true, LastOnAir: 1, Signal: signal}},
+	})
+	if cameras[0].Signal.String() != "6700 kbit/s, 50 fps, sound at -18 dBFS" || cameras[1].Signal != nil {
+		t.Errorf("got %+v", cameras)
+	}
+}
+
 func TestACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
 	for _, c := range []struct {
 		cutOff, o1Answers bool
