@@ -143,7 +143,7 @@ func (st *station) transcode(ctx context.Context, take take) {
 	t := transcoder{
 		ladder: st.ladder, fps: st.rate, encoder: st.feed.Encoder, preset: cmp.Or(st.feed.Preset, presetFor(1, st.rate)), log: st.log,
 		sound: decode.Choice{Track: first.Track, Channels: first.Channels}, told: st.told(),
-		sides: st.startSides(ctx, &running, 1, func() {}), meter: st.meter,
+		sides: st.startSides(ctx, &running, 1, func() {}), meter: st.meter, radio: st.playRadio,
 	}
 	send := func(f *footage) error {
 		st.noteLive(t.facts)

@@ -53,6 +53,8 @@ type transcoder struct {
 	repeats *repeats
 	// sides, unless nil, gets the captions and all sounds but the first.
 	sides *sides
+	// radio, unless nil, plays the sound of a source that has no picture.
+	radio func(context.Context, *decode.Decoder, func(context.Context) (decode.Frame, bool)) error
 	// encoder is one of venue.Encoders, or empty for the first.
 	encoder string
 	meter   *meter
@@ -121,19 +123,20 @@ type feeder struct {
 	watchdog  *time.Timer
 	spans     []*span // of the files that have not ended
 
-	shown     decode.Frame   // the picture of the last frame
-	field     decode.Field   // of the last picture
-	began     time.Time      // when the source was opened. One that is live after all has been filming since then.
-	skipped   int            // the timeline's frames, less those that were written
-	fileFrom  int            // how many frames were written before the file that is playing
-	ahead     []decode.Frame // the picture that has come, and any that were read after it
-	offset    time.Duration  // from the feed's time to the source's stamps
-	editor    soundEditor
-	pace      pace
-	heard     bool
-	mayBeLive bool                                   // its protocol does not tell, and it has not yet proved to be a recording
-	prompt    time.Time                              // see noteDoubts
-	reached   struct{ picture, sound time.Duration } // see unscheduled
+	shown      decode.Frame   // the picture of the last frame
+	field      decode.Field   // of the last picture
+	began      time.Time      // when the source was opened. One that is live after all has been filming since then.
+	skipped    int            // the timeline's frames, less those that were written
+	fileFrom   int            // how many frames were written before the file that is playing
+	ahead      []decode.Frame // the picture that has come, and any that were read after it
+	offset     time.Duration  // from the feed's time to the source's stamps
+	editor     soundEditor
+	pace       pace
+	heard      bool
+	firstHeard time.Time                              // see isAlone
+	mayBeLive  bool                                   // its protocol does not tell, and it has not yet proved to be a recording
+	prompt     time.Time                              // see noteDoubts
+	reached    struct{ picture, sound time.Duration } // see unscheduled
 
 	capture  timeline.Capture
 	believed *bool // what was last logged of that
@@ -153,6 +156,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
 	f.decoder.Told, f.decoder.EachField, f.decoder.Received = t.told, t.fps >= decode.FieldRate, t.meter.coded
+	f.decoder.SoundAlone = t.radio != nil
 	f.repeats = cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	if t.sides != nil {
@@ -167,10 +171,16 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 	for err = f.out.begin(f.converter.Size); err == nil && f.wantsMore(); {
 		select {
 		case sound := <-f.sounds:
-			f.takeFacts()
-			err = f.hear(sound)
+			if f.takeFacts(); f.isAlone(sound.Arrived) {
+				err = f.playAlone(ctx)
+			} else {
+				err = f.hear(sound)
+			}
 		case picture, more := <-f.decoder.Pictures:
-			f.takeFacts()
+			if f.takeFacts(); len(f.sounds) > 0 && f.isAlone(time.Now()) { // a short recording has come whole
+				err = f.playAlone(ctx)
+				continue
+			}
 			if f.hearTheRest(); !more {
 				f.ended()
 				f.checkSoundTrack()

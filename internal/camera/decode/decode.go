@@ -85,6 +85,8 @@ type Decoder struct {
 	EachField bool
 	// Passes may be too. Pictures of H.264 then come as they were coded, from all of the source's tracks, and only the sound is decoded.
 	Passes bool
+	// SoundAlone may be too. It decodes a source that has no picture, which is otherwise an error.
+	SoundAlone bool
 	// Mute may be too. It leaves the sound of a source that Passes undecoded.
 	Mute bool
 	// Others may be too. Each decodes one more sound of this source, by its own Choice and onto its own channel.
@@ -99,6 +101,7 @@ type Decoder struct {
 	Damage string
 
 	heard, saw       atomic.Bool
+	pictured         atomic.Bool
 	bitstream        atomic.Bool // see ErrBitstream
 	retagged         bool        // the colour tags have changed midway
 	rewinder         rewinder    // of a stream that package tracks does not take
@@ -125,6 +128,9 @@ func New(size Size, live bool, log *slog.Logger) *Decoder {
 
 // Began tells whether any picture has been decoded.
 func (d *Decoder) Began() bool { return d.saw.Load() }
+
+// Pictured tells whether the source has listed a track of pictures.
+func (d *Decoder) Pictured() bool { return d.pictured.Load() }
 
 // SoundError is ErrBitstream once some sound has been silenced for that.
 func (d *Decoder) SoundError() error {

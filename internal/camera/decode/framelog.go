@@ -13,14 +13,15 @@ import (
 // What ffmpeg's filters showinfo and ashowinfo log for each frame. Each pattern is what one call of its logger writes,
 // since another thread's words may come directly before and after it.
 var (
-	pictureWords    = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
-	soundWords      = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) chlayout:(.*?) rate:\d+ nb_samples:(\d{1,7}) `)
-	inputWords      = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
-	trackWords      = regexp.MustCompile(`^\[info\] +Stream #0:\d+(?:\[\w+\])?(\S*): Audio: (\w*)(.* Hz, (?:mono|1 channels))?`)
-	soundCodecWords = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #\d:\d \((\w+) .*-> pcm_s16le`)
-	wovenWords      = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: .*(?:top|bottom)(?: coded)? first`)
-	turnWords       = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
-	lengthWords     = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
+	pictureWords      = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
+	soundWords        = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) chlayout:(.*?) rate:\d+ nb_samples:(\d{1,7}) `)
+	inputWords        = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
+	trackWords        = regexp.MustCompile(`^\[info\] +Stream #0:\d+(?:\[\w+\])?(\S*): Audio: (\w*)(.* Hz, (?:mono|1 channels))?`)
+	soundCodecWords   = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #\d:\d \((\w+) .*-> pcm_s16le`)
+	pictureTrackWords = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: `)
+	wovenWords        = regexp.MustCompile(`(?:top|bottom)(?: coded)? first`)
+	turnWords         = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
+	lengthWords       = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
 	codecWords    = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
@@ -47,6 +48,7 @@ type frameLog struct {
 	container, codec       string        // of the first input and output, which are told before any frame
 	soundTracks            []soundTrack  // of the first input
 	unordered              bool          // the sound's layouts are made up
+	pictured               bool          // it has a track of pictures
 	woven                  bool          // it is marked as interlaced
 	turn                   int           // by how many degrees ffmpeg turns it to the left, if that is a quarter turn
 	endless                bool          // the first input states no length
@@ -89,8 +91,8 @@ func (l *frameLog) read(line string) {
 			l.container, l.endless = m[1], true
 		} else if m := trackWords.FindStringSubmatch(line); m != nil {
 			l.soundTracks = append(l.soundTracks, soundTrack{language: m[1], codec: m[2], mono: m[3] != ""})
-		} else if wovenWords.MatchString(line) {
-			l.woven = true
+		} else if pictureTrackWords.MatchString(line) {
+			l.pictured, l.woven = l.pictured || !strings.Contains(line, "(attached pic)"), l.woven || wovenWords.MatchString(line)
 		} else if m := turnWords.FindStringSubmatch(line); m != nil {
 			l.turn = number(m[1])
 		} else if lengthWords.MatchString(line) {

@@ -27,7 +27,7 @@ func (d *Decoder) RTP(ctx context.Context, receive func(context.Context, *depack
 		return d.Input(ctx, []string{"-correct_ts_overflow", "0", "-rtsp_transport", "tcp", "-i", url}) // or a slower clock seems to have wrapped
 	}}
 	session := &depacket.Session{
-		Stream: toStream, Now: time.Now, Related: func() { d.Facts.Related.Store(true) },
+		Stream: toStream, Now: time.Now, Pictured: func() { d.pictured.Store(true) }, Related: func() { d.Facts.Related.Store(true) },
 		Take: func(p tracks.Packet) error {
 			for _, other := range all[1:] {
 				_ = other.Take(p) // a source goes on without any that fails

@@ -14,7 +14,7 @@ import (
 
 // splitter hands the tracks of a stream of MPEG-TS or FLV to this Decoder.
 func (d *Decoder) splitter(ctx context.Context, stream io.Reader) tracks.Splitter {
-	s := tracks.Splitter{Sound: d.Choice.Track, Open: d.opener(ctx), Captions: d.Captions}
+	s := tracks.Splitter{Sound: d.Choice.Track, Open: d.opener(ctx), Captions: d.Captions, SoundAlone: d.SoundAlone, Pictured: func() { d.pictured.Store(true) }}
 	if d.Live() {
 		s.Live, s.Read, s.Mark = true, d.Facts.Receipts.of(stream), d.Facts.Marks.Add
 	} else {

@@ -40,6 +40,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		}
 		t := &track{Track: opened, log: d.log, received: d.Received}
 		t.centre.Store(opened.Codec == "AAC" && configHasCentre(opened.Config))
+		d.pictured.CompareAndSwap(false, opened.Kind == tracks.Picture)
 		hasSound.CompareAndSwap(false, opened.Kind == tracks.Sound)
 		see := func(_ entry, picture Frame) {
 			picture.Mute = !hasSound.Load()

@@ -28,6 +28,7 @@ type opening struct {
 	url string
 	treatment
 	joined    int                    // how many mono tracks are taken as one
+	alone     bool                   // it has no picture
 	mute      bool                   // its sound cannot be decoded
 	container func() (stated, error) // asks at most once
 	passed    int                    // how many pictures, since it was last begun
@@ -54,6 +55,11 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Rea
 		switch {
 		case errors.Is(err, errUntreated):
 			continue
+		case o.alone:
+			return err
+		case ffmpeg.Failed(err) && d.SoundAlone && a.lacksPicture:
+			o.alone = true
+			continue
 		case !ffmpeg.Failed(err) || d.NeedsSound || !a.hasSound || a.heard || o.passed >= soundPictures && !rereadable(url):
 			return err
 		}
@@ -66,7 +72,7 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Rea
 type attempt struct {
 	*Decoder
 	*opening
-	hasSound bool
+	hasSound, lacksPicture bool
 
 	mu      sync.Mutex // guards all below
 	heard   bool
@@ -86,10 +92,19 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
+	if a.pictured.Store(!a.alone); a.alone {
+		output = a.Choice.soundArgs(track, a.joined, false)
+	}
 	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, input) })
 	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := a.start(running, inputs, output, a.treatment, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
 		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
+		if a.lacksPicture = a.hasSound && !opened.pictured; a.alone && a.startsJoining(opened) {
+			stop(errUntreated)
+		} else if a.alone {
+			a.release(running)
+			a.rewinder.forget()
+		}
 		if a.container == nil && opened.container != "" {
 			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })
 		}

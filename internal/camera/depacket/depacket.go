@@ -37,7 +37,9 @@ type Session struct {
 	Stream io.Writer
 	// Related is called when the reports have moved the stamps of a track that has begun.
 	Related func()
-	Now     func() time.Time
+	// Pictured, unless nil, is called when a track of pictures is described.
+	Pictured func()
+	Now      func() time.Time
 	// Relay, unless nil, gets all packets in place of Take if any track's codec is unknown.
 	Relay *Relay
 
@@ -83,7 +85,9 @@ func (s *Session) Add(kind string, payloadType uint8, rtpmap, fmtp string) *Trac
 			t.Number++
 		}
 	}
-	s.tracks = append(s.tracks, t)
+	if s.tracks = append(s.tracks, t); t.IsPicture() && s.Pictured != nil {
+		s.Pictured()
+	}
 	return t
 }
 

@@ -88,7 +88,7 @@ func Describe(ctx context.Context, input []string, stdin []byte) (d Description,
 	return d, err
 }
 
-// PlayTime is for how long the pictures at the start of a stream play, without gaps and jumps. It is 0 if that cannot be told.
+// PlayTime is for how long the pictures at the start of a stream play, or its sound if it has none, without gaps and jumps. It is 0 if that cannot be told.
 // It also names the format.
 func PlayTime(ctx context.Context, start []byte) (sum time.Duration, format string) {
 	const longestStep = time.Second
@@ -99,7 +99,11 @@ func PlayTime(ctx context.Context, start []byte) (sum time.Duration, format stri
 		Description
 		Packets []packet
 	}
-	_ = ask(ctx, strings.Fields("-of json -show_entries packet=pts_time:format=format_name -select_streams V:0 "+In), start, &found) // it ends anywhere
+	for _, track := range []string{"V:0", "a:0"} {
+		if len(found.Tracks) == 0 {
+			_ = ask(ctx, strings.Fields("-of json -show_entries packet=pts_time:stream=index:format=format_name -select_streams "+track+" "+In), start, &found) // it ends anywhere
+		}
+	}
 	slices.SortFunc(found.Packets, func(a, b packet) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	for i := 1; i < len(found.Packets); i++ {
 		if step := time.Duration(found.Packets[i].Stamp - found.Packets[i-1].Stamp); step <= longestStep {

@@ -143,8 +143,11 @@ func splitTS(in *bufio.Reader, out *outputs) (err error) {
 
 // choose follows the tables.
 func (t *transport) choose() error {
-	chosen, err := t.tables.choose(t.playing, t.Sound)
+	chosen, err := t.tables.choose(t.playing, t.Sound, t.SoundAlone)
 	picture := chosen[Picture]
+	if picture.codec != "" && t.Pictured != nil {
+		t.Pictured()
+	}
 	if err == nil && !picture.is(t.playing[Picture]) {
 		if t.whole != nil {
 			err = t.pictures.flush()

@@ -101,10 +101,14 @@ func (t *tables) known() bool {
 // patience is how many PMTs may come without a picture before the stream is refused: 5 s at the usual rate.
 const patience = 50
 
+// noPictures are the kinds of data that go with a radio programme.
+var noPictures = []astits.StreamType{astits.StreamTypeSCTE35, astits.StreamTypeMetadata, astits.StreamTypePrivateSection}
+
 // choose picks the first programme with a picture, its picture of most Worth, and its first sound or that with a number.
-// What is playing stays while it is listed.
-func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream, err error) {
+// What is playing stays while it is listed. With no picture, it may pick the first sound alone.
+func (t *tables) choose(playing [kinds]stream, sound int, alone bool) (chosen [kinds]stream, err error) {
 	var others []string
+	var first stream // of sound
 	number := t.playing
 	for _, g := range t.programmes {
 		var tracks [kinds]stream
@@ -112,6 +116,7 @@ func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream,
 		for _, es := range g.streams {
 			kind, s := identify(es)
 			wanted := s.codec != ""
+			alone = alone && (wanted && kind == Sound || slices.Contains(noPictures, es.StreamType))
 			if wanted && kind == Sound {
 				sounds++
 				wanted = sound == 0 || sound == sounds
@@ -124,11 +129,16 @@ func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream,
 				others = append(others, s.String())
 			}
 		}
+		if first.codec == "" {
+			first = tracks[Sound]
+		}
 		if tracks[Picture].codec != "" && (chosen[Picture].codec == "" || g.ProgramNumber == t.playing) {
 			chosen, number = tracks, g.ProgramNumber
 		}
 	}
-	if t.playing = number; number == 0 && others != nil {
+	if t.playing = number; alone && first.codec != "" {
+		chosen[Sound] = first
+	} else if number == 0 && others != nil {
 		err = fmt.Errorf("the stream has no picture in a known codec, only: %s", strings.Join(others, ", "))
 	}
 	return chosen, err

@@ -71,6 +71,9 @@ type Splitter struct {
 	// Sound is the number of the programme's sound that is wanted, counted from 1. Zero is the first.
 	Sound int
 	Open  Open
+	// SoundAlone takes the sound of MPEG-TS that lists nothing which could be a picture. Pictured is called whenever that lists one.
+	SoundAlone bool
+	Pictured   func()
 	// Live has the pictures of H.264 and HEVC in MPEG-TS handed on whole, as packets are. ffmpeg would hold two more back to find their ends.
 	Live bool
 	// Ended is for a recording, which may have been joined from pieces. Between any two it is called for the sound and then for the
@@ -102,7 +105,7 @@ func (s Splitter) Loop(ctx context.Context, file io.ReadSeeker) (err error) {
 		if errors.Is(err, io.ErrUnexpectedEOF) {
 			err = nil
 		}
-		if err == nil && out.tracks[Picture] == nil {
+		if err == nil && out.tracks[Picture] == nil && (!s.SoundAlone || out.tracks[Sound] == nil) {
 			err = errors.New("the file has no picture in a known codec")
 		}
 		if err == nil {

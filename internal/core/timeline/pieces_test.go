@@ -56,7 +56,7 @@ func loop(t *testing.T, round []event, times int, wait time.Duration) (f feed) {
 	show := func(made time.Duration) {
 		f.pictures = append(f.pictures, made)
 		f.samples = append(f.samples, line.Play(len(f.pictures))...)
-		if behind := f.end() - lengthOf(int64(len(f.samples)/SampleBytes)); behind > wait {
+		if behind := f.end() - LengthOf(int64(len(f.samples)/SampleBytes)); behind > wait {
 			t.Fatalf("at %v the pictures have waited %v for their sound", f.end(), behind)
 		}
 	}

@@ -43,7 +43,7 @@ type chunk struct {
 	beside  time.Duration // the feed's time that the pictures had reached by then
 }
 
-func (c chunk) length() time.Duration { return lengthOf(int64(len(c.samples) / SampleBytes)) }
+func (c chunk) length() time.Duration { return LengthOf(int64(len(c.samples) / SampleBytes)) }
 
 // zero is when the feed's time 0 was, if the chunk has some offset and had no delay.
 func (c chunk) zero(offset time.Duration) time.Time {
@@ -188,7 +188,7 @@ func (s *sound) give(until, wait time.Duration) []byte {
 // place puts a chunk where its stamp and a run's offset say.
 func (s *sound) place(c chunk, r run) {
 	at := c.stamp + r.offset
-	off := at - lengthOf(s.placed())
+	off := at - LengthOf(s.placed())
 	samples := c.samples
 	switch {
 	case off > s.tolerance():
@@ -240,6 +240,7 @@ func samplesIn(d time.Duration) int64 {
 	return int64((d * samplesPerMs).Round(time.Millisecond) / time.Millisecond)
 }
 
-func lengthOf(samples int64) time.Duration {
+// LengthOf is the time for so many samples.
+func LengthOf(samples int64) time.Duration {
 	return time.Duration(samples) * time.Millisecond / samplesPerMs
 }

@@ -169,7 +169,7 @@ func (t *Timeline) Hold(until time.Duration) bool {
 	if len(t.runs) == 0 {
 		return false
 	}
-	soundEnd := lengthOf(t.sound.placed() + int64(t.sound.queued/SampleBytes))
+	soundEnd := LengthOf(t.sound.placed() + int64(t.sound.queued/SampleBytes))
 	holds := max(soundEnd, t.newest()+max(0, until-t.stamp)) > t.timeOf(t.frames)+maxJitter
 	if holds {
 		t.frames++

@@ -72,7 +72,7 @@ func (c source) with(change func(*source)) source {
 }
 
 func (c source) madeAt(sample int64) time.Duration {
-	return time.Duration(float64(lengthOf(sample)) * (1 + c.drift))
+	return time.Duration(float64(LengthOf(sample)) * (1 + c.drift))
 }
 
 type event struct {
@@ -113,7 +113,7 @@ func (c source) events() (events []event) {
 	}
 	if c.backlog > 0 {
 		c.queue(events[:pictures], time.Duration(float64(s)/rate))
-		c.queue(events[pictures:], lengthOf(chunk))
+		c.queue(events[pictures:], LengthOf(chunk))
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.arrives, b.arrives) })
 	return events
@@ -162,7 +162,7 @@ func (c source) play(t *testing.T) feed {
 			}
 		}
 		f.samples = append(f.samples, line.Play(len(f.pictures))...)
-		if behind := f.end() - lengthOf(int64(len(f.samples)/SampleBytes)); behind < -ms || behind > MaxWait+ms {
+		if behind := f.end() - LengthOf(int64(len(f.samples)/SampleBytes)); behind < -ms || behind > MaxWait+ms {
 			t.Fatalf("at %v the sound is given out %v behind the pictures", e.arrives, behind)
 		}
 		f.apart = append(f.apart, slices.Repeat([]bool{line.Apart()}, len(f.pictures)-len(f.apart))...)
@@ -345,7 +345,7 @@ func TestSoundThatDriftsOrHasUnsteadyStampsIsNotCut(t *testing.T) {
 		f.want(t, ms, 100*ms)
 		for i := 2 * SampleRate; i < int(samplesIn(length-s)); i++ {
 			if step := f.heard(i) - f.heard(i-1); step < 0 || step > 3 {
-				t.Fatalf("%+v: at %v the sound skips %d samples", c, lengthOf(int64(i)), step)
+				t.Fatalf("%+v: at %v the sound skips %d samples", c, LengthOf(int64(i)), step)
 			}
 		}
 	}
