@@ -122,18 +122,19 @@ func (r *radio) send(s *sender) error {
 	if holed {
 		s.endShort()
 	}
-	if holed || r.Awaited(r.cut) {
+	if holed || r.Awaited(media.Usual.Place(s.next, 0), r.cut) {
 		return nil
 	}
 	return s.send(r, filmed)
 }
 
 func (r *radio) take(at media.Position) (ingest.Part, error) {
-	chunk, err := r.Part(at, r.cut)
+	chunk, err := r.Part(media.Usual.Place(at, 0), r.cut)
 	r.cut += media.PartTime
 	return ingest.Part{chunk}, err
 }
 
 func (r *radio) declare(feed *ingest.Feed) {
+	feed.Parts = 0
 	feed.Inits, feed.Sound, feed.Captions = append([][]byte{side.SoundHeader}, make([][]byte, r.rungs-1)...), nil, nil
 }

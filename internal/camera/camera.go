@@ -141,7 +141,7 @@ func (st *station) transcode(ctx context.Context, take take) {
 	defer running.Wait()
 	s, first := st.sender, st.feed.AllSounds()[0]
 	t := transcoder{
-		ladder: st.ladder, fps: st.rate, encoder: st.feed.Encoder, preset: cmp.Or(st.feed.Preset, presetFor(1, st.rate)), log: st.log,
+		ladder: st.ladder, fps: st.rate, cadence: st.feed.Cadence(), encoder: st.feed.Encoder, preset: cmp.Or(st.feed.Preset, presetFor(1, st.rate)), log: st.log,
 		sound: decode.Choice{Track: first.Track, Channels: first.Channels}, told: st.told(),
 		sides: st.startSides(ctx, &running, 1, func() {}), meter: st.meter, radio: st.playRadio,
 	}
@@ -166,7 +166,7 @@ func (st *station) transcode(ctx context.Context, take take) {
 			t.captures = &captures{delay: st.delay(), skew: st.client.Skew}
 			use = t.captures.around(s, use)
 		}
-		err := t.run(ctx, in, func(stream io.Reader) error { return cutWith(resting{stream, st.loop}, t.fps, t.sides, use) })
+		err := t.run(ctx, in, func(stream io.Reader) error { return cutWith(resting{stream, st.loop}, t.fps, t.cadence, t.sides, use) })
 		return s.next != first, err
 	})
 }

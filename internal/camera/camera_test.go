@@ -55,11 +55,13 @@ func (h hall) background(run func(context.Context) error) {
 	})
 }
 
-func (h hall) film(source string) {
+func (h hall) film(source string) { h.filmAs(venue.Feed{Name: feed.Name, Source: source}) }
+
+func (h hall) filmAs(f venue.Feed) {
 	encoder := h.ClientOf(h.Venue, node.EncoderFolder)
 	key := h.Keys(node.EncoderFolder).CameraKey
 	h.background(func(ctx context.Context) error {
-		return camera.Run(ctx, encoder, h.Venue, venue.Feed{Name: feed.Name, Source: source}, key, new(node.Loop))
+		return camera.Run(ctx, encoder, h.Venue, f, key, new(node.Loop))
 	})
 }
 
@@ -80,12 +82,13 @@ func (h hall) waitFor(feed string, seqs int) (listed []media.Entry) {
 func (h hall) wantPlays(feed string, seqs, short int) {
 	h.t.Helper()
 	listed := h.waitFor(feed, seqs)
+	cadence := h.link.Listing(feed).Cadence
 	var want []string
 	for i, e := range listed {
-		for frame := range 6 * e.Parts {
+		for frame := range cadence.FramesBefore(e.Parts, 60) {
 			want = append(want, fmt.Sprint((listed[0].Seq+i)*180_000+frame*3000))
 		}
-		if e.Parts < media.Parts {
+		if e.Parts < cadence.Parts() {
 			short--
 		}
 	}
@@ -163,7 +166,7 @@ func command(ctx context.Context, line string) *exec.Cmd {
 }
 
 // run fails the test on any complaint.
-func run(t *testing.T, stdin []byte, line string) string {
+func run(t testing.TB, stdin []byte, line string) string {
 	t.Helper()
 	var stderr bytes.Buffer
 	cmd := command(t.Context(), line)
@@ -230,6 +233,30 @@ func TestAFileLoopsAndAReplayOfItStartsAtZero(t *testing.T) {
 	h.wantPlays("save", 1, 1)
 	if d, _ := h.link.Describe("save"); !bytes.HasPrefix(d.Shot.Picture, []byte("\xff\xd8")) {
 		t.Errorf("its picture is %q", d.Shot.Picture)
+	}
+}
+
+func TestAFeedWithAShortDelayHasShortPartsForPhonesAndCuts(t *testing.T) {
+	t.Parallel()
+	for name, passed := range map[string][]plan.Kbps{"transcoded": nil, "passed through": {150, 300}} {
+		t.Run(name, func(t *testing.T) {
+			h, file := newHall(t), filepath.Join(t.TempDir(), "ladder.ts")
+			run(t, nil, "ffmpeg -f lavfi -i testsrc2=416x234:30 -f lavfi -i sine -filter_complex [0]split[a][b];[a]scale=256:144[s] -map [s] -map [b] -map 1 -t 20"+
+				" -c:v libx264 -preset ultrafast -g 60 -b:v:0 40k -b:v:1 180k -c:a aac "+file)
+			h.filmAs(venue.Feed{Name: feed.Name, Source: file, LiveDelaySeconds: 0.3, PassthroughKbps: passed})
+			played := h.watch()
+			h.wantPlays("main", 3, 0)
+			h.wantSeen(played)
+			if parts := h.link.Listing("main").Cadence.Parts(); parts != 40 {
+				t.Errorf("a segment has %d parts", parts)
+			}
+			replay, err := h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 4})
+			rig.Must(t, err)
+			h.wantPlays("goal", 2, 0)
+			_, err = h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "save", Feed: "main", From: replay.From + 500, To: replay.From + 900})
+			rig.Must(t, err)
+			h.wantPlays("save", 1, 1)
+		})
 	}
 }
 

@@ -21,7 +21,7 @@ type captures struct {
 func (c *captures) around(s *sender, use func(*footage) error) func(*footage) error {
 	return func(f *footage) error {
 		c.mu.Lock()
-		if len(c.parts) > 0 {
+		if len(c.parts) > 0 && f.within == 0 {
 			s.stated, c.parts = c.parts[0], c.parts[1:]
 		}
 		c.mu.Unlock()

@@ -17,13 +17,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/side"
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
 const (
 	soundRate = timeline.SampleRate
-	partTicks = uint64(cmaf.PictureScale * media.PartTime / time.Second)
 	// soundWait is how much video may pass while a part waits for its sound, before silence stands in. The timeline
 	// gives every frame its sound a second sooner, so this bounds only what the encoder itself holds back.
 	soundWait = timeline.MaxWait + time.Second
@@ -32,7 +32,7 @@ const (
 	maxBoxBytes    = 64 << 20
 )
 
-// fps is a feed's frames a second. A part has a whole number of them.
+// fps is a feed's frames a second. A position has a whole number of them.
 type fps int
 
 func (r fps) framesIn(d time.Duration) int { return int(d * time.Duration(r) / time.Second) }
@@ -46,6 +46,9 @@ func (r fps) timeOf(frames int) time.Duration {
 // footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
 	fps
+	// next is the part that follows the last that was taken, which is so many into its position.
+	next       media.Place
+	within     int
 	headers    [][]byte    // the init segments, by rung
 	parameters [][]byte    // by rung: the SPS and the PPS, as they go before a key frame
 	rungOf     map[int]int // by ffmpeg's track ID
@@ -60,10 +63,10 @@ type footage struct {
 // cut reads ffmpeg's stream to its end, and calls use whenever a part can be taken. Use must take it. The first part
 // must go to the start of a segment, since it has a key frame.
 func cut(stream io.Reader, rate fps, use func(*footage) error) error {
-	return cutWith(stream, rate, nil, use)
+	return cutWith(stream, rate, media.Usual, nil, use)
 }
 
-func cutWith(stream io.Reader, rate fps, sides *sides, use func(*footage) error) error {
+func cutWith(stream io.Reader, rate fps, cadence media.Cadence, sides *sides, use func(*footage) error) error {
 	in := bufio.NewReader(stream)
 	header, err := readThrough(in, "moov")
 	if err != nil {
@@ -73,7 +76,7 @@ func cutWith(stream io.Reader, rate fps, sides *sides, use func(*footage) error)
 	if err != nil {
 		return err
 	}
-	f.sides = sides
+	f.sides, f.next.Cadence = sides, cadence
 	for ended := false; !ended; {
 		fragment, err := readThrough(in, "mdat")
 		if ended = errors.Is(err, io.EOF); err == nil {
@@ -141,6 +144,7 @@ func newFootage(header []byte, rate fps) (*footage, error) {
 
 // declare gives a feed the footage's tracks: the rungs, and its side tracks.
 func (f *footage) declare(feed *ingest.Feed) {
+	feed.Parts = int(f.next.Cadence)
 	if feed.Inits, feed.Sound = f.headers, []ingest.Side{{Init: side.SoundHeader, Role: "main"}}; f.sides != nil {
 		f.sides.declare(feed)
 	}
@@ -177,18 +181,33 @@ func (f *footage) held() int {
 
 func (f *footage) ready(ended bool) bool {
 	frames := f.held()
-	hasSound := f.soundID == 0 || len(f.sound) >= side.FirstFrame(1)
+	_, wanted := f.nextFrames()
+	hasSound := f.soundID == 0 || len(f.sound) >= side.Frames(f.next)
 	if hasSound && f.sides != nil && frames < f.framesIn(media.PartTime+side.Patience) {
-		hasSound = !f.sides.awaits(f.sides.oldest(false))
+		hasSound = !f.sides.awaits(f.next, f.sideStamp(false))
 	}
-	return frames >= f.framesIn(media.PartTime+soundWait) || frames >= f.partFrames() && (hasSound || ended)
+	return frames >= f.framesIn(media.PartTime+soundWait) || frames >= wanted && (hasSound || ended)
 }
 
-// take makes the oldest 200 ms into the part at a position: that of each rung, and then the sound.
-func (f *footage) take(at media.Position) (part ingest.Part, err error) {
-	partFrames, ticks := f.partFrames(), cmaf.PictureScale/int(f.fps)
+// nextFrames is how many of its position's frames come before the next part, and how many that has. Parts of 50 ms have one, two or three.
+func (f *footage) nextFrames() (before, count int) {
+	c, all := f.next.Cadence, f.framesIn(plan.SegmentTime)
+	before = c.FramesBefore(f.within, all)
+	return before, c.FramesBefore(f.within+1, all) - before
+}
+
+// sideStamp is where the next part begins by the source's stamps.
+func (f *footage) sideStamp(endsPosition bool) time.Duration {
+	return f.sides.oldest(endsPosition) + f.next.Cadence.Time(media.PartNumber(f.within))
+}
+
+// take makes the oldest frames into the next part of a position: that of each rung, and then the sound.
+func (f *footage) take(position media.Position) (part ingest.Part, err error) {
+	at, ticks := f.next.Cadence.Place(position, f.within), cmaf.PictureScale/int(f.fps)
+	before, partFrames := f.nextFrames()
+	defer func() { f.next, f.within = at.Next(), (f.within+1)%at.Cadence.PerPosition() }()
 	for rung, frames := range f.frames {
-		video := &fmp4.PartTrack{ID: cmaf.PictureID, BaseTime: uint64(at) * partTicks}
+		video := &fmp4.PartTrack{ID: cmaf.PictureID, BaseTime: uint64((int(position)*f.partFrames() + before) * ticks)}
 		if at.Index() == 0 { // so that the take is switchable
 			frames[0] = slices.Concat(f.parameters[rung], frames[0])
 		}
@@ -196,7 +215,7 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 			video.Samples = append(video.Samples, &fmp4.Sample{Duration: uint32(ticks), IsNonSyncSample: at.Index()+i > 0, Payload: frame})
 		}
 		f.frames[rung] = frames[partFrames:]
-		chunk, err := cmaf.Chunk(at, video)
+		chunk, err := cmaf.Chunk(at.Number, video)
 		if err != nil {
 			return nil, err
 		}
@@ -206,7 +225,7 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 	if part = append(part, chunk); err != nil || f.sides == nil {
 		return part, err
 	}
-	return f.sides.take(part, at, f.sides.oldest(true))
+	return f.sides.take(part, at, f.sideStamp(f.within == at.Cadence.PerPosition()-1))
 }
 
 func (f *footage) nextSound() (frame []byte) {

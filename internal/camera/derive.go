@@ -23,6 +23,7 @@ import (
 // deriver encodes the lowest rung for an encoder that sends none, with the stamps and key frames of a picture that it does send.
 type deriver struct {
 	ladder plan.Ladder
+	kbps   plan.Kbps // of the picture
 	log    *slog.Logger
 	give   func(passthrough.Frame)
 	frames chan derived
@@ -43,7 +44,7 @@ func (d *deriver) add(f passthrough.Frame, step time.Duration) {
 
 func (d *deriver) run(ctx context.Context) {
 	told := sync.OnceFunc(func() {
-		d.log.Info("the encoder sends no lowest rung, so that one is transcoded: add it there to save processor time", "set_kbps", pictureKbps(d.ladder, 0))
+		d.log.Info("the encoder sends no lowest rung, so that one is transcoded: add it there to save processor time", "set_kbps", d.kbps)
 	})
 	for next := (derived{}); ctx.Err() == nil; {
 		if !next.IsKey() {
@@ -71,7 +72,7 @@ func (d *deriver) next(ctx context.Context, idle <-chan time.Time) (_ derived, o
 
 // encode runs one ffmpeg from a key frame until the frames stop, or one does not follow on. It returns that one.
 func (d *deriver) encode(ctx context.Context, f derived) (next derived, err error) {
-	size, kbps := sizeAt(d.ladder[0]), pictureKbps(d.ladder, 0)
+	size, kbps := sizeAt(d.ladder[0]), d.kbps
 	p, err := ffmpeg.Start(ctx, strings.Fields(fmt.Sprintf("-copyts -probesize 32 -thread_type slice -f matroska -i %s"+
 		" -vf scale=%d:%d:force_original_aspect_ratio=decrease:force_divisible_by=2:flags=bilinear %s passthrough -enc_time_base 1/1000"+
 		" -c:v libx264 -preset veryfast -tune zerolatency -threads 1 -force_key_frames source -forced-idr 1 -x264-params keyint=infinite:scenecut=0"+

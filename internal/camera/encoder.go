@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/side"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -50,11 +51,13 @@ func presetFor(cameras int, rate fps) string {
 }
 
 // boxesKbps is what a rung carries besides frames: the boxes of its parts and of the sound's, and the signed headers of the sound's.
-const boxesKbps = 18
+// Shorter parts have that many times over, and the pictures' own headers too, which a link's spare share covers only at the usual length.
+const boxesKbps, headersKbps = 18, 8
 
 // pictureKbps is what a rung leaves for its picture.
-func pictureKbps(ladder plan.Ladder, rung int) plan.Kbps {
-	return max(ladder[rung]*98/100-side.SoundKbps(ladder)-boxesKbps, 8)
+func pictureKbps(ladder plan.Ladder, rung int, c media.Cadence) plan.Kbps {
+	per := plan.Kbps(c.PerPosition())
+	return max(ladder[rung]*98/100-side.SoundKbps(ladder)-per*boxesKbps-(per-1)*headersKbps, 8)
 }
 
 // encoders has what each of venue.Encoders needs in order to hold back no picture, and to add no key frame of its own.
@@ -76,7 +79,7 @@ func (t transcoder) encoderArgs() []string {
 		graph += fmt.Sprintf("[in%d]", rung)
 		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1%s[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height, encoder.filter)
 		// A rate buffer of a quarter of a second bounds the key frame, which all of a camera's viewers get at the same moment.
-		video := pictureKbps(t.ladder, rung)
+		video := pictureKbps(t.ladder, rung, t.cadence)
 		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/4)
 	}
 	// The muxer passes each frame on at once, since cut waits for the sound itself.

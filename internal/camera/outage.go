@@ -13,7 +13,7 @@ import (
 //
 // The encoder makes a key frame only by count. It is therefore given filler up to the end of the segment, which is never sent.
 
-// outage is one, by the numbers of the encoder's parts.
+// outage is one, by the numbers of the encoder's positions.
 type outage struct {
 	from, to int           // the filler
 	later    time.Duration // how much longer the outage was than that, by the stamps
@@ -56,7 +56,9 @@ func (q *outages) later() (sum time.Duration) {
 func (q *outages) around(s *sender, send func(*footage) error) func(*footage) error {
 	first, part, resumeAt := s.next, -1, 0
 	return func(f *footage) error {
-		part++
+		if f.within == 0 {
+			part++
+		}
 		if o, found := q.take(part); found {
 			s.pause(o.later, o.late)
 			resumeAt = o.to

@@ -37,15 +37,15 @@ func (st *station) passThrough(ctx context.Context, takes []take) {
 	const queuedEvents = 1024
 	p := &passer{station: st, events: make(chan func(*passthrough.Cutter), queuedEvents), warned: map[string]*rate.Sometimes{}}
 	p.sides = st.startSides(ctx, &running, 0, func() { p.post(ctx, func(*passthrough.Cutter) {}) })
-	p.deriver = deriver{ladder: st.ladder, frames: make(chan derived, queuedEvents), log: st.log, give: func(f passthrough.Frame) { p.post(ctx, func(c *passthrough.Cutter) { c.Add(f) }) }}
+	p.deriver = deriver{ladder: st.ladder, kbps: pictureKbps(st.ladder, 0, st.feed.Cadence()), frames: make(chan derived, queuedEvents), log: st.log, give: func(f passthrough.Frame) { p.post(ctx, func(c *passthrough.Cutter) { c.Add(f) }) }}
 	running.Go(func() { p.deriver.run(ctx) })
 	for stream, take := range takes {
 		s := &passedStream{passer: p, number: stream}
 		running.Go(func() { st.follow(ctx, st.feed.Sources()[stream], take, s.read) })
 	}
 	c := &passthrough.Cutter{
-		Ladder: st.ladder, Rates: st.feed.PassthroughKbps, Out: p, Warn: p.warn,
-		PictureKbps: func(rung int) plan.Kbps { return pictureKbps(st.ladder, rung) },
+		Ladder: st.ladder, Rates: st.feed.PassthroughKbps, Cadence: st.feed.Cadence(), Out: p, Warn: p.warn,
+		PictureKbps: func(rung int) plan.Kbps { return pictureKbps(st.ladder, rung, st.feed.Cadence()) },
 	}
 	ticks := time.NewTicker(media.PartTime / 2)
 	defer ticks.Stop()
@@ -81,7 +81,10 @@ func (p *passer) warn(message string, args ...any) {
 	p.warned[about].Do(func() { p.log.Warn(message, args...) })
 }
 
-func (p *passer) Awaits(stamp time.Duration) bool                { return p.sides.awaits(stamp) }
+func (p *passer) Awaits(part passthrough.Part) bool {
+	return p.sides.awaits(p.sender.place(part.Cadence, part.Index), part.SideStamp)
+}
+
 func (p *passer) EndSegment()                                    { p.sender.endSegment() }
 func (p *passer) Pause(later time.Duration, late bool)           { p.sender.pause(later, late) }
 func (p *passer) Drop()                                          { p.sender.endShort() }
@@ -100,7 +103,9 @@ type passedPart struct {
 	sides *sides
 }
 
-func (p passedPart) take(at media.Position) (part ingest.Part, _ error) {
+func (p passedPart) take(position media.Position) (part ingest.Part, _ error) {
+	at := p.Cadence.Place(position, p.Index%p.Cadence.PerPosition())
+	start := uint64(position.Seq())*passthrough.SegmentTicks + uint64(p.Start)
 	for rung, samples := range p.Samples {
 		if p.Inits[rung] == nil {
 			continue
@@ -108,7 +113,7 @@ func (p passedPart) take(at media.Position) (part ingest.Part, _ error) {
 			part = append(part, nil)
 			continue
 		}
-		chunk, err := cmaf.Chunk(at, &fmp4.PartTrack{ID: cmaf.PictureID, BaseTime: uint64(at) * partTicks, Samples: samples})
+		chunk, err := cmaf.Chunk(at.Number, &fmp4.PartTrack{ID: cmaf.PictureID, BaseTime: start, Samples: samples})
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +123,7 @@ func (p passedPart) take(at media.Position) (part ingest.Part, _ error) {
 }
 
 func (p passedPart) declare(feed *ingest.Feed) {
-	feed.Inits = p.Inits
+	feed.Inits, feed.Parts = p.Inits, int(p.Cadence)
 	p.sides.declare(feed)
 }
 

@@ -20,7 +20,7 @@ const maxBacklog = time.Minute
 
 // sender numbers a feed's parts and puts them to the origins, in order.
 type sender struct {
-	next  media.Position
+	next  media.Position // that the next part is in
 	feed  ingest.Feed
 	parts []ingest.Part // of the segment that is being filmed
 	dater dater
@@ -39,7 +39,7 @@ type sender struct {
 
 // parter has a feed's next part.
 type parter interface {
-	// take makes it into the one at a position: that of each rung, and then of each side track.
+	// take makes it into the next one of a position: that of each rung, and then of each side track.
 	take(media.Position) (ingest.Part, error)
 	// declare gives a feed the tracks of the part that was taken last.
 	declare(*ingest.Feed)
@@ -85,50 +85,62 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 	return seq
 }
 
-// send makes footage the feed's next part, which had been filmed by a given time. It never waits.
+// send makes footage the feed's next part. All of its position had been filmed by a given time, or will be. It never waits.
 func (s *sender) send(f parter, filmed time.Time) error {
 	part, err := f.take(s.next)
-	if err == nil {
-		by := media.InstantOf(filmed.Add(s.skew))
-		if s.flushing {
-			by = min(max(by, s.dater.dates.FilmedAt(media.Position(0).Until(s.next)).Add(media.PartTime)), by.Add(transitTime))
-		}
-		arrived, wasMoving := by, s.dater.moving
-		if s.dater.stated = 0; !s.stated.Filmed.IsZero() { // neither its route nor the encoder matters then
-			began := media.InstantOf(s.stated.Filmed)
-			by, s.dater.stated = began.Add(media.PartTime+s.stated.Late), began.Add(s.next.Until(0))
-			s.dater.starved, s.audit.baseline = false, baseline{}
-		}
-		if s.dater.see(s.next, by); len(s.parts) == 0 {
-			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(arrived) - transitTime)
-			if !s.dater.steady {
-				s.began = s.began.Add(-maxBacklog)
-			}
-		}
-		f.declare(&s.feed)
-		if s.meter.part(s.feed, part); len(s.parts) == 0 {
-			s.feed.Signal = s.meter.signal()
-		}
-		s.feed.Revised = false
-		s.audit.baseline.followClock(filmed, s.skew)
-		wasBehind := s.audit.behind()
-		news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains || s.dater.starved || s.dater.backlog)
-		if wasMoving && s.dater.backlog {
-			s.audit.backlogFrom(media.PositionOf(s.dater.first, 0))
-			news = true
-		}
-		if len(s.parts) == 0 || news && !s.dater.moving {
-			s.review()
-		}
-		if s.audit.behind() && !wasBehind {
-			slog.Warn("the camera comes later than it did, so its capture times are in doubt: if that lasts, check its route and restart it", "feed", s.feed.Name)
-		}
-		if !s.dater.punctual {
-			s.feed.FinalAt = s.dater.finalAt
-		}
-		s.post(part, s.next+1)
+	if err != nil {
+		return err
 	}
-	return err
+	f.declare(&s.feed)
+	if s.meter.part(s.feed, part); len(s.parts) == 0 {
+		s.feed.Signal = s.meter.signal()
+	}
+	s.feed.Revised = false
+	per, next := media.Cadence(s.feed.Parts).PerPosition(), s.next
+	if len(s.parts)%per == 0 {
+		s.date(filmed)
+	}
+	if (len(s.parts)+1)%per == 0 {
+		next++
+	}
+	s.post(part, next)
+	return nil
+}
+
+// date is for the first part of a position.
+func (s *sender) date(filmed time.Time) {
+	by := media.InstantOf(filmed.Add(s.skew))
+	if s.flushing {
+		by = min(max(by, s.dater.dates.FilmedAt(media.Position(0).Until(s.next)).Add(media.PartTime)), by.Add(transitTime))
+	}
+	arrived, wasMoving := by, s.dater.moving
+	if s.dater.stated = 0; !s.stated.Filmed.IsZero() { // neither its route nor the encoder matters then
+		began := media.InstantOf(s.stated.Filmed)
+		by, s.dater.stated = began.Add(media.PartTime+s.stated.Late), began.Add(s.next.Until(0))
+		s.dater.starved, s.audit.baseline = false, baseline{}
+	}
+	if s.dater.see(s.next, by); len(s.parts) == 0 {
+		s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(arrived) - transitTime)
+		if !s.dater.steady {
+			s.began = s.began.Add(-maxBacklog)
+		}
+	}
+	s.audit.baseline.followClock(filmed, s.skew)
+	wasBehind := s.audit.behind()
+	news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains || s.dater.starved || s.dater.backlog)
+	if wasMoving && s.dater.backlog {
+		s.audit.backlogFrom(media.PositionOf(s.dater.first, 0))
+		news = true
+	}
+	if len(s.parts) == 0 || news && !s.dater.moving {
+		s.review()
+	}
+	if s.audit.behind() && !wasBehind {
+		slog.Warn("the camera comes later than it did, so its capture times are in doubt: if that lasts, check its route and restart it", "feed", s.feed.Name)
+	}
+	if !s.dater.punctual {
+		s.feed.FinalAt = s.dater.finalAt
+	}
 }
 
 // review brings the feed's dates and doubts up to date.
@@ -145,7 +157,8 @@ func (s *sender) review() {
 // sendLive is send for a source whose newest picture had been filmed by a given time. The part may be older, having waited for its sound.
 // What has come meanwhile tells by how much, with each outage at its true length and not its filler's.
 func (s *sender) sendLive(f *footage, filmed time.Time) error {
-	return s.send(f, filmed.Add(-max(0, f.timeOf(f.held()-f.partFrames())+s.ahead)))
+	_, frames := f.nextFrames()
+	return s.send(f, filmed.Add(f.timeOf(f.partFrames()-frames)-max(0, f.timeOf(f.held()-frames)+s.ahead)))
 }
 
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
@@ -188,10 +201,15 @@ func (s *sender) post(part ingest.Part, next media.Position) {
 	if s.feed.FinalAt > s.last.Seq && len(part[0]) == 0 { // dates go with a seq's first part, and the last of a source may have moved one
 		s.last.Sent = 0
 	}
-	if s.next, s.parts = next, s.last.Parts; next.Index() == 0 {
+	if s.next, s.parts = next, s.last.Parts; next.Seq() > s.last.Seq {
 		s.parts = nil
 	}
 	s.out.Post(s.last)
+}
+
+// place is where a part would be that has some index in the segment which is being filmed.
+func (s *sender) place(c media.Cadence, index int) media.Place {
+	return media.Place{Cadence: c, Number: c.At(s.next.Seq(), index)}
 }
 
 func (s *sender) stop() { s.out.Close() }

@@ -34,7 +34,7 @@ type sides struct {
 	period    atomic.Int64 // see passthrough.Part
 
 	mu     sync.Mutex
-	stamps []time.Duration // of the parts that are in a transcoder
+	stamps []time.Duration // of the positions that are in a transcoder
 }
 
 type sound struct {
@@ -93,12 +93,12 @@ func (s *sides) connect(d *decode.Decoder, live bool) {
 	}
 }
 
-func (s *sides) awaits(stamp time.Duration) bool {
-	return slices.ContainsFunc(s.sounds, func(one *sound) bool { return one.Awaited(stamp) })
+func (s *sides) awaits(at media.Place, stamp time.Duration) bool {
+	return slices.ContainsFunc(s.sounds, func(one *sound) bool { return one.Awaited(at, stamp) })
 }
 
-// take adds to the part at a position, which begins at a stamp.
-func (s *sides) take(part ingest.Part, at media.Position, stamp time.Duration) (ingest.Part, error) {
+// take adds to the part at a place, which begins at a stamp.
+func (s *sides) take(part ingest.Part, at media.Place, stamp time.Duration) (ingest.Part, error) {
 	for _, one := range s.sounds {
 		if one.choice.Track > 1 && one.Silence() > timeline.MaxSkew {
 			one.missed.Do(func() {
@@ -129,14 +129,14 @@ func (s *sides) declare(feed *ingest.Feed) {
 	}
 }
 
-// begin notes the stamp of the next part that goes into a transcoder.
+// begin notes the stamp of the next position that goes into a transcoder.
 func (s *sides) begin(stamp time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stamps = append(s.stamps, stamp)
 }
 
-// oldest is the stamp of the next part that comes out of it.
+// oldest is the stamp of the position that is coming out of it.
 func (s *sides) oldest(taken bool) (stamp time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

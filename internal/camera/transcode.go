@@ -36,11 +36,12 @@ const (
 // transcoder makes an input into the stream that cut reads.
 type transcoder struct {
 	fps
-	ladder plan.Ladder
-	sound  decode.Choice
-	told   decode.Told
-	preset string
-	log    *slog.Logger
+	ladder  plan.Ladder
+	cadence media.Cadence
+	sound   decode.Choice
+	told    decode.Told
+	preset  string
+	log     *slog.Logger
 	// frames, unless 0, is how many to encode, as fast as can be. Otherwise a recording is played at its own pace.
 	frames int
 	// outages, unless nil, hears of each that is left out.

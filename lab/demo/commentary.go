@@ -43,8 +43,8 @@ func commentary(ctx context.Context, ladder plan.Ladder) (dubs []camera.Dub, _ e
 			return nil, fmt.Errorf("making the commentary: %w", err)
 		}
 		part := func(at, inClip media.Position) ([]byte, error) {
-			n := side.FirstFrame(inClip)
-			return side.SoundPart(at, func() []byte { n++; return frames[n%len(frames)].AU })
+			n := side.FirstFrame(media.Usual.Place(inClip, 0))
+			return side.SoundPart(media.Usual.Place(at, 0), func() []byte { n++; return frames[n%len(frames)].AU })
 		}
 		dubs = append(dubs, camera.Dub{Side: ingest.Side{Init: side.SoundHeader, Label: v.label, Language: v.language, Role: v.role}, Part: part})
 	}

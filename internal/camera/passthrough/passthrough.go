@@ -20,6 +20,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
@@ -39,8 +40,8 @@ const (
 
 // Output takes what a Cutter makes.
 type Output interface {
-	// Awaits tells whether sound is still on its way for a part with some SideStamp.
-	Awaits(stamp time.Duration) bool
+	// Awaits tells whether sound is still on its way for a part, which has no samples yet.
+	Awaits(Part) bool
 	Part(Part)
 	// EndSegment ends one short.
 	EndSegment()
@@ -52,14 +53,20 @@ type Output interface {
 	Derive(f Frame, step time.Duration)
 }
 
-// Part is 200 ms of each rung.
+// SegmentTicks is a segment's length in the unit of its samples' times.
+const SegmentTicks = cmaf.PictureScale * uint64(plan.SegmentTime/time.Second)
+
+// Part is one of each rung.
 type Part struct {
+	// Index is its place in the segment, and Start so many ticks into that. Cadence changes only from one segment to the next.
+	Cadence      media.Cadence
+	Index, Start int
 	// By rung. One that the take lacks has neither, and one that this part lacks has no samples.
 	Inits   [][]byte
 	Samples [][]*fmp4.Sample
 	// SideStamp is where it begins by the stamps of stream 0, which has the sound and the captions. Period is a segment's time by those.
 	SideStamp, Period time.Duration
-	// Stated is when it began by its source's word. By is when it had been filmed, going by its arrival, unless that is Unsure.
+	// Stated is when it began by its source's word. By is when its position had been filmed, going by its arrival, unless that is Unsure.
 	Stated timeline.Stated
 	By     time.Time
 	Unsure bool
@@ -71,7 +78,9 @@ type Cutter struct {
 	// Rates are the rungs that the encoder sends, in rising order. PictureKbps is how much of a rung is left for its picture.
 	Rates       []plan.Kbps
 	PictureKbps func(rung int) plan.Kbps
-	Out         Output
+	// Cadence has the shortest parts to make. They are longer while some picture has too few frames for them.
+	Cadence media.Cadence
+	Out     Output
 	// Warn is told what to set on the encoder, again and again. Its arguments are as in package slog.
 	Warn func(message string, args ...any)
 
@@ -83,13 +92,13 @@ type Cutter struct {
 	lead    *picture
 	derives bool
 
-	open   bool      // a segment is being cut
-	index  int       // of its next part
-	since  time.Time // when the lead had that part, or zero
-	period time.Duration
-	last   *Frame    // with which the last segment began, unless the lead has dropped since
-	whole  bool      // that segment did not end short
-	cut    time.Time // when the newest frame arrived that has been cut
+	open  bool      // a segment is being cut
+	index int       // of its next part
+	since time.Time // when the lead had that part, or zero
+	grid  grid
+	last  *Frame    // with which the last segment began, unless the lead has dropped since
+	whole bool      // that segment did not end short
+	cut   time.Time // when the newest frame arrived that has been cut
 }
 
 // Add takes in a stream's next frame.
@@ -162,7 +171,7 @@ func (c *Cutter) beginSegment() bool {
 		f := lead.frames[0]
 		if f.ends {
 			c.drop()
-		} else if c.whole && c.last != nil && len(f.Units) > 0 && tracks.Since(c.last.DTS, f.DTS) > c.period+keySlack && tracks.Since(lead.taken, f.DTS) <= longestStep {
+		} else if c.whole && c.last != nil && len(f.Units) > 0 && tracks.Since(c.last.DTS, f.DTS) > c.grid.period+keySlack && tracks.Since(lead.taken, f.DTS) <= longestStep {
 			c.Warn("a key frame is not followed by another 2 s later, so the feed has holes: set the key-frame interval to 2 s, with closed GOPs, and turn scene detection off", "picture", lead)
 		}
 		if c.whole = c.whole && len(f.Units) > 0 && tracks.Since(lead.taken, f.DTS).Abs() <= longestStep; c.whole {
@@ -179,9 +188,9 @@ func (c *Cutter) beginSegment() bool {
 	}
 	lead.begin(0)
 	c.follow(lead.origin)
-	c.open, c.index, c.last, c.period = true, 0, new(lead.origin), cmp.Or(lead.period, plan.SegmentTime)
-	if (c.period - plan.SegmentTime).Abs() > rounding {
-		c.Warn("the key frames are not quite 2 s apart, so the feed plays at a wrong speed: set the key-frame interval to twice the rounded frame rate, in frames", "apart", c.period)
+	c.open, c.index, c.last, c.grid = true, 0, new(lead.origin), c.nextGrid()
+	if (c.grid.period - plan.SegmentTime).Abs() > rounding {
+		c.Warn("the key frames are not quite 2 s apart, so the feed plays at a wrong speed: set the key-frame interval to twice the rounded frame rate, in frames", "apart", c.grid.period)
 	}
 	return true
 }
@@ -216,7 +225,7 @@ func (c *Cutter) endSegment(short bool) {
 // cutPart is false if it has to wait.
 func (c *Cutter) cutPart(now time.Time) bool {
 	lead := c.lead
-	count, state := lead.part(c.index, c.period)
+	count, state := lead.part(c.index, c.grid)
 	if state == waiting && (c.flows(lead) || !c.surveyed()) {
 		return false
 	} else if state != ready {
@@ -226,7 +235,7 @@ func (c *Cutter) cutPart(now time.Time) bool {
 	c.since = cmp.Or(c.since, now)
 	counts, state := c.gather(now)
 	part, hasSides := c.describe(lead.frames[:count])
-	if state == waiting || state == ready && hasSides && now.Sub(c.since) < patience && c.Out.Awaits(part.SideStamp) {
+	if state == waiting || state == ready && hasSides && now.Sub(c.since) < patience && c.Out.Awaits(part) {
 		return false
 	} else if state == broken {
 		c.endSegment(true)
@@ -238,7 +247,7 @@ func (c *Cutter) cutPart(now time.Time) bool {
 			continue
 		}
 		if part.Inits[rung] = p.init; p.state == ready {
-			part.Samples[rung] = p.take(counts[rung], c.index, c.period)
+			part.Samples[rung] = p.take(counts[rung], c.index, c.grid)
 		}
 		if p.withheld = c.index > 0 && p.withheld || rung > 0 && !c.fits(rung); p.withheld {
 			part.Samples[rung] = nil
@@ -249,7 +258,7 @@ func (c *Cutter) cutPart(now time.Time) bool {
 	}
 	c.Out.Part(part)
 	c.index, c.since = c.index+1, time.Time{}
-	if c.index == media.Parts {
+	if c.index == c.grid.Parts() {
 		c.endSegment(false)
 	}
 	return true
@@ -271,7 +280,7 @@ func (c *Cutter) gather(now time.Time) (counts []int, all state) {
 		}
 		state := p.state
 		if state == ready {
-			counts[rung], state = p.part(c.index, c.period)
+			counts[rung], state = p.part(c.index, c.grid)
 		}
 		quiet := p.newest.ends || c.newest.Sub(p.newest.Arrived) > quietTime
 		if state == broken || state == waiting && p.stream != Derived && (quiet || waited >= patience) {
@@ -328,10 +337,15 @@ func (c *Cutter) join(p *picture) {
 // describe gives all of the next part but its rungs, from the lead's frames.
 func (c *Cutter) describe(frames []Frame) (part Part, hasSides bool) {
 	origin, first, last := c.lead.origin, frames[0], frames[len(frames)-1]
-	into := c.period * time.Duration(c.index) / media.Parts
+	into := c.grid.period * time.Duration(c.index) / time.Duration(c.grid.Parts())
 	part = Part{
-		Inits: make([][]byte, len(c.rungs)), Samples: make([][]*fmp4.Sample, len(c.rungs)), Period: c.period, SideStamp: origin.PTS + into,
+		Cadence: c.grid.Cadence, Index: c.index, Start: c.grid.start(c.index),
+		Inits: make([][]byte, len(c.rungs)), Samples: make([][]*fmp4.Sample, len(c.rungs)), Period: c.grid.period, SideStamp: origin.PTS + into,
 		Stated: first.Stated, By: last.Arrived.Add(c.lead.step + origin.DTS - origin.PTS - last.Lag), Unsure: last.Unsure,
+	}
+	if per := c.grid.PerPosition(); per > 1 {
+		end := c.grid.period * time.Duration(c.index/per+1) / media.Parts
+		part.By = part.By.Add(end - tracks.Since(origin.DTS, last.DTS) - c.lead.step)
 	}
 	if !part.Stated.Filmed.IsZero() {
 		part.Stated.Filmed = part.Stated.Filmed.Add(tracks.Since(first.PTS, origin.PTS+into))

@@ -13,6 +13,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -78,8 +79,8 @@ type story struct {
 	derived  []Frame
 }
 
-func (s *story) Awaits(time.Duration) bool { return false }
-func (s *story) Drop()                     { s.told = append(s.told, "drop") }
+func (s *story) Awaits(Part) bool { return false }
+func (s *story) Drop()            { s.told = append(s.told, "drop") }
 
 func (s *story) Pause(later time.Duration, late bool) {
 	s.told = append(s.told, fmt.Sprint(later, map[bool]string{true: "?"}[late]))
@@ -106,7 +107,7 @@ func (s *story) Part(p Part) {
 			ticks += sample.Duration
 		}
 		switch {
-		case samples == nil && rung == 0, samples != nil && ticks != 18_000:
+		case samples == nil && rung == 0, samples != nil && ticks != 18_000 && p.Cadence == media.Usual:
 			s.t.Errorf("rung %d has a part of %d ticks", rung, ticks)
 		case samples != nil && len(s.parts) == 0 && (samples[0].IsNonSyncSample || samples[0].PTSOffset != 0 || samples[0].Payload[4]&0x1f != 7):
 			s.t.Errorf("rung %d begins a segment with %+v", rung, samples[0])
@@ -114,7 +115,7 @@ func (s *story) Part(p Part) {
 			s.t.Errorf("rung %d returns within a segment", rung)
 		}
 	}
-	if s.parts, s.all = append(s.parts, p), append(s.all, p); len(s.parts) == 10 {
+	if s.parts, s.all = append(s.parts, p), append(s.all, p); len(s.parts) == p.Cadence.Parts() {
 		s.EndSegment()
 	}
 }
@@ -125,7 +126,7 @@ func (s *story) EndSegment() {
 	}
 	var word string
 	for rung, init := range s.parts[0].Inits {
-		count := len(slices.DeleteFunc(slices.Clone(s.parts), func(p Part) bool { return p.Samples[rung] == nil }))
+		count := len(slices.DeleteFunc(slices.Clone(s.parts), func(p Part) bool { return p.Samples[rung] == nil })) / s.parts[0].Cadence.PerPosition()
 		word += map[bool]string{true: "-", false: "0123456789X"[count : count+1]}[init == nil]
 	}
 	s.told, s.parts = append(s.told, word), nil
@@ -133,8 +134,12 @@ func (s *story) EndSegment() {
 
 // play sends so much of some pictures. A stream drops at a frame whose track is negative.
 func play(t *testing.T, rates []plan.Kbps, length time.Duration, encoders ...encoder) *story {
+	return playAt(t, media.Usual, rates, length, encoders...)
+}
+
+func playAt(t *testing.T, cadence media.Cadence, rates []plan.Kbps, length time.Duration, encoders ...encoder) *story {
 	s := &story{t: t}
-	c := Cutter{Ladder: ladder, Rates: rates, Out: s, PictureKbps: func(rung int) plan.Kbps { return ladder[rung] }, Warn: func(message string, args ...any) {
+	c := Cutter{Cadence: cadence, Ladder: ladder, Rates: rates, Out: s, PictureKbps: func(rung int) plan.Kbps { return ladder[rung] }, Warn: func(message string, args ...any) {
 		said, _ := json.Marshal(args) // as the log has them
 		s.warnings = append(s.warnings, message+string(said))
 	}}
@@ -272,5 +277,49 @@ func TestReorderedFramesAreShownAtTheirOwnTimesAndTheSoundGoesByTheFirstStream(t
 		if at != i*3600 {
 			t.Fatalf("frame %d is shown at %d", i, at)
 		}
+	}
+}
+
+func TestShortPartsHaveEveryFrameAtItsOwnTime(t *testing.T) {
+	const ms, ntsc, tick = time.Millisecond, 1001 * second / 30_000, second / 90_000
+	for name, c := range map[string]struct {
+		low, high encoder
+		parts     int
+		frames    int // of the low one, in its third segment
+	}{
+		"25 a second":              {parts: 40, frames: 50},
+		"24 a second":              {encoder{step: second / 24, gop: 48}, encoder{step: second / 24, gop: 48}, 40, 48},
+		"29.97 a second":           {encoder{step: ntsc, gop: 60}, encoder{step: ntsc, gop: 60}, 40, 60},
+		"mixed rates and B-frames": {encoder{}, encoder{step: 20 * ms, reordered: true}, 40, 50},
+		"dropped frames":           {encoder{edit: silent(5*second, 5*second+150*ms)}, encoder{}, 40, 46},
+		"12.5 a second":            {encoder{step: 80 * ms}, encoder{}, 20, 25},
+		"8 a second":               {encoder{step: 125 * ms}, encoder{}, 10, 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.low.sps, c.low.kbps, c.high.sps, c.high.kbps = small, ladder[0], large, ladder[2]
+			s := playAt(t, 40, []plan.Kbps{ladder[0], ladder[2]}, 8*second+100*ms, c.low, c.high)
+			if got := strings.Join(s.told, " "); got != "X-X X-X X-X X-X" || len(s.warnings) > 0 != (c.parts < 40) {
+				t.Fatalf("it made %s, and said %q", got, s.warnings)
+			}
+			var shown []time.Duration
+			var end [3]int
+			for _, p := range s.all[2*c.parts : 3*c.parts] {
+				if off := time.Duration(p.Start)*tick - p.Cadence.Time(media.PartNumber(p.Index)); off.Abs() > 45*ms || end != [3]int{p.Start, 0, p.Start} {
+					t.Errorf("part %d starts %v off its time, at %d, and the last ended at %v", p.Index, off, p.Start, end)
+				}
+				for rung, samples := range p.Samples {
+					for _, sample := range samples {
+						if rung == 0 {
+							shown = append(shown, time.Duration(end[0]+int(sample.PTSOffset))*tick)
+						}
+						end[rung] += int(sample.Duration)
+					}
+				}
+			}
+			step := 2 * second / time.Duration(cmp.Or(c.low.gop, int(2*second/cmp.Or(c.low.step, 40*ms))))
+			if len(shown) != c.frames || !slices.IsSorted(shown) || slices.ContainsFunc(shown, func(at time.Duration) bool { return (at - at.Round(step)).Abs() > 3*ms }) {
+				t.Errorf("%d frames are shown at %v", len(shown), shown)
+			}
+		})
 	}
 }

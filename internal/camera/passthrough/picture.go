@@ -26,6 +26,8 @@ const (
 	longestStep = media.PartTime + rounding
 	// surveyTime shows a picture's bitrate, and how far apart its key frames are.
 	surveyTime = plan.SegmentTime + keySlack
+	// usualSteps are so many that one gap does not make a picture seem slow.
+	usualSteps = 64
 	// rateTime is over how long a bitrate is judged.
 	rateTime = 5 * plan.SegmentTime
 	// Frames that no segment has taken are kept for so long, and so many of them.
@@ -64,7 +66,9 @@ type picture struct {
 
 	frames []Frame // that no part has taken
 	newest Frame
-	step   time.Duration   // between its last two frames
+	step   time.Duration // between its last two frames
+	usual  time.Duration // the mean of that, over so many steps
+	steps  int
 	run    time.Duration   // of video since it last began to flow
 	keys   []time.Duration // the runs at its last key frames
 	// period is how long it takes for a segment's worth of frames: 2.002 s at 29.97 a second. It follows a measure that has come twice.
@@ -119,6 +123,8 @@ func (p *picture) add(f Frame) {
 	case p.newest.ends || p.newest.Arrived.IsZero():
 	case 0 < step && step <= longestStep:
 		p.step, p.run, p.counted = step, p.run+step, p.counted+step
+		p.steps = min(p.steps+1, usualSteps)
+		p.usual += (step - p.usual) / time.Duration(p.steps)
 		if was := p.newest.zero.Add(step / drift); was.Before(f.zero) && f.DTS > p.newest.DTS {
 			f.zero = was
 		}
@@ -186,8 +192,10 @@ func timeOf(source, period time.Duration) time.Duration {
 }
 
 // part counts the frames of the segment's next part. It is ready as soon as its last has come, going by the step between them.
-func (p *picture) part(index int, period time.Duration) (count int, _ state) {
-	end, last, full := time.Duration(index+1)*media.PartTime-rounding, p.taken, false
+// A short part whose frames were dropped takes the next one early, since a part with none would end the segment.
+func (p *picture) part(index int, g grid) (count int, _ state) {
+	period, short := g.period, g.Cadence != media.Usual
+	end, last, full := time.Duration(index+1)*g.PartTime()-rounding, p.taken, false
 	for i, f := range p.frames {
 		at, step := timeOf(tracks.Since(p.origin.DTS, f.DTS), period), tracks.Since(last, f.DTS)
 		switch follows := index+i == 0 || 0 < step && step <= longestStep; {
@@ -198,7 +206,7 @@ func (p *picture) part(index int, period time.Duration) (count int, _ state) {
 			return i, ready
 		case i > 0 && (at >= end || f.key && at >= plan.SegmentTime-keySlack):
 			return i, ready
-		case at >= end:
+		case at >= end+media.PartTime-g.PartTime(), short && (at >= plan.SegmentTime-rounding || f.key && at >= plan.SegmentTime-keySlack):
 			return 0, broken
 		}
 		last, full = f.DTS, at+timeOf(p.step, period) >= end
@@ -211,12 +219,12 @@ func (p *picture) part(index int, period time.Duration) (count int, _ state) {
 
 // take makes frames into a part that lasts exactly its time, so that all rungs' parts begin together whatever their frame rates.
 // Each frame is still shown at its own time. With reordering that may be before it is decoded, as CMAF allows.
-func (p *picture) take(count, index int, period time.Duration) (samples []*fmp4.Sample) {
+func (p *picture) take(count, index int, g grid) (samples []*fmp4.Sample) {
 	ticks := func(d time.Duration) int { return int(d * cmaf.PictureScale / time.Second) }
-	part := ticks(media.PartTime)
+	start, part := g.start(index), g.start(index+1)-g.start(index)
 	for i, f := range p.frames[:count] {
 		from, to := part*i/count, part*(i+1)/count
-		later := ticks(timeOf(tracks.Since(p.origin.PTS, f.PTS), period)) - index*part - from
+		later := ticks(timeOf(tracks.Since(p.origin.PTS, f.PTS), g.period)) - start - from
 		if whole := int(time.Duration(later).Round(time.Duration(to - from))); max(whole-later, later-whole) < ticks(rounding)/2 {
 			later = whole
 		}

@@ -68,12 +68,12 @@ func (c *Captions) Clear() {
 
 var escaped = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
-// Part has cues for all that is on the screen during the part at a position, which begins at a stamp.
-func (c *Captions) Part(at media.Position, stamp time.Duration) []byte {
+// Part has cues for all that is on the screen during the part at a place, which begins at a stamp.
+func (c *Captions) Part(at media.Place, stamp time.Duration) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var cues []byte
-	start, from, text := time.Duration(at.Index())*media.PartTime, time.Duration(0), c.decoder.Text()
+	start, from, text := time.Duration(at.Index())*at.Cadence.PartTime(), time.Duration(0), c.decoder.Text()
 	cue := func(to time.Duration) {
 		if text != "" && to > from {
 			cues = fmt.Appendf(cues, "00:00:%06.3f --> 00:00:%06.3f\n%s\n\n", (start + from).Seconds(), (start + to).Seconds(), escaped.Replace(text))
@@ -81,7 +81,7 @@ func (c *Captions) Part(at media.Position, stamp time.Duration) []byte {
 	}
 	for len(c.waiting) > 0 {
 		due := max(0, tracks.Since(stamp, c.waiting[0].stamp)+reorderTime).Round(time.Millisecond)
-		if due >= media.PartTime {
+		if due >= at.Cadence.PartTime() {
 			break
 		}
 		c.decodeNext()
@@ -90,6 +90,6 @@ func (c *Captions) Part(at media.Position, stamp time.Duration) []byte {
 			from, text = due, now
 		}
 	}
-	cue(media.PartTime)
+	cue(at.Cadence.PartTime())
 	return append(cues, strings.Repeat("\n", media.PartAlign-len(cues)%media.PartAlign)...)
 }

@@ -35,8 +35,8 @@ func TestEachStyleOfCaptionsComesOutAsItsText(t *testing.T) {
 	} {
 		var c Captions
 		carry(&c, script)
-		c.Part(4, 800*time.Millisecond)
-		got := c.Part(5, time.Second)
+		c.Part(media.Place{Number: 4}, 800*time.Millisecond)
+		got := c.Part(media.Place{Number: 5}, time.Second)
 		if want != "" {
 			want = "00:00:01.000 --> 00:00:01.200\n" + want
 		}
@@ -49,8 +49,8 @@ func TestEachStyleOfCaptionsComesOutAsItsText(t *testing.T) {
 func TestACueBeginsAndEndsWithinAPart(t *testing.T) {
 	var c Captions
 	carry(&c, "{load}{row15}goal{flip}{erase}")
-	c.Part(10, 0)
-	if got := strings.TrimRight(string(c.Part(11, media.PartTime)), "\n"); got != "00:00:00.220 --> 00:00:00.260\ngoal" {
+	c.Part(media.Place{Number: 10}, 0)
+	if got := strings.TrimRight(string(c.Part(media.Place{Number: 11}, media.PartTime)), "\n"); got != "00:00:00.220 --> 00:00:00.260\ngoal" {
 		t.Errorf("got %q", got)
 	}
 }
@@ -60,6 +60,6 @@ func FuzzCaptions(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		var c Captions
 		c.Add(0, data)
-		c.Part(0, 0) // it must not panic
+		c.Part(media.Place{Number: 0}, 0) // it must not panic
 	})
 }

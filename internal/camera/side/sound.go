@@ -45,22 +45,24 @@ var SoundHeader = cmaf.SoundInit(mpeg4audio.AudioSpecificConfig{Type: mpeg4audio
 func SoundKbps(ladder plan.Ladder) plan.Kbps { return min(max(ladder[0]/8, 16), 128) }
 
 // FirstFrame is the first frame of sound in a part. 200 ms are 9.375 frames, so parts have 9 or 10.
-func FirstFrame(at media.Position) int {
-	const partSamples = int(rate * media.PartTime / time.Second)
-	return (int(at)*partSamples + frame - 1) / frame
-}
+func FirstFrame(at media.Place) int { return (firstSample(at) + frame - 1) / frame }
 
-// SoundPart fills the part at a position with frames. Silence stands in for any that is nil.
-func SoundPart(at media.Position, next func() []byte) ([]byte, error) {
+func firstSample(at media.Place) int { return int(at.Start().Milliseconds()) * (rate / 1000) }
+
+// Frames is how many a part has.
+func Frames(at media.Place) int { return FirstFrame(at.Next()) - FirstFrame(at) }
+
+// SoundPart fills a part with frames. Silence stands in for any that is nil.
+func SoundPart(at media.Place, next func() []byte) ([]byte, error) {
 	sound := &fmp4.PartTrack{ID: cmaf.SoundID, BaseTime: uint64(FirstFrame(at) * frame)}
-	for range FirstFrame(at+1) - FirstFrame(at) {
+	for range Frames(at) {
 		payload := next()
 		if payload == nil {
 			payload = Silence
 		}
 		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: frame, Payload: payload})
 	}
-	return cmaf.Chunk(at, sound)
+	return cmaf.Chunk(at.Number, sound)
 }
 
 // Sound is one of a source's, as frames of AAC that know their stamps. It is safe for concurrent use.
@@ -160,44 +162,55 @@ func (s *Sound) Silence() (d time.Duration) {
 	return d
 }
 
-// Awaited tells whether the rest of the part that begins at a stamp is still on its way.
-func (s *Sound) Awaited(stamp time.Duration) bool {
+// firstStamp is that of the first frame in a part which begins at a stamp.
+func firstStamp(at media.Place, stamp time.Duration) time.Duration {
+	return stamp + time.Duration(FirstFrame(at)*frame-firstSample(at))*time.Second/rate
+}
+
+// Awaited tells whether the last frame of a part that begins at a stamp is still on its way.
+func (s *Sound) Awaited(at media.Place, stamp time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.heard) > Patience {
 		return false
 	}
+	first, last := firstStamp(at, stamp), time.Duration(Frames(at)-1)*frameTime
+	if s.follows(first) && len(s.frames) >= Frames(at) {
+		return false
+	}
 	var begun bool
 	for _, f := range s.frames {
-		into := tracks.Since(stamp, f.stamp)
-		if within := 0 <= into && into < media.PartTime+slip; within {
+		into := tracks.Since(first, f.stamp)
+		if within := -slip <= into && into < last; within {
 			begun = true
-		} else if begun || 0 < into && into < Patience { // it has gone past the part, or jumped
+		} else if begun || 0 < into && into < Patience { // it has got to the part's end, or jumped
 			return false
 		}
 	}
 	return true
 }
 
-// Part is the one at a position, which begins at a stamp.
-func (s *Sound) Part(at media.Position, stamp time.Duration) ([]byte, error) {
+// Part is the one at a place, which begins at a stamp.
+func (s *Sound) Part(at media.Place, stamp time.Duration) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stamp += time.Duration(FirstFrame(at)*frame-int(at)*int(rate*media.PartTime/time.Second)) * time.Second / rate
+	stamp = firstStamp(at, stamp)
 	return SoundPart(at, func() []byte {
 		defer func() { stamp += frameTime }()
 		return s.take(stamp)
 	})
 }
 
+// follows tells whether the oldest frame goes on from the last that was taken, and is near enough to a stamp.
+func (s *Sound) follows(stamp time.Duration) bool {
+	return len(s.frames) > 0 && s.running && tracks.Since(stamp, s.frames[0].stamp).Abs() <= slip
+}
+
 // take goes on with the next frame if that is near enough, and otherwise looks for the nearest.
 func (s *Sound) take(stamp time.Duration) []byte {
-	within := func(most time.Duration) func(stamped) bool {
-		return func(f stamped) bool { return tracks.Since(stamp, f.stamp).Abs() <= most }
-	}
 	i := 0
-	if len(s.frames) == 0 || !s.running || !within(slip)(s.frames[0]) {
-		i = slices.IndexFunc(s.frames, within(frameTime/2+time.Millisecond))
+	if !s.follows(stamp) {
+		i = slices.IndexFunc(s.frames, func(f stamped) bool { return tracks.Since(stamp, f.stamp).Abs() <= frameTime/2+time.Millisecond })
 	}
 	if s.running = i >= 0; !s.running {
 		return nil

@@ -97,3 +97,28 @@ func (c Cadence) UsualBytes(bitrate plan.Kbps, index int, some Slices) int {
 	}
 	return position / c.PerPosition()
 }
+
+// Place is one part of a take, for whoever makes it.
+type Place struct {
+	Cadence Cadence
+	Number  PartNumber
+}
+
+// Place is so many parts into a position.
+func (c Cadence) Place(at Position, within int) Place {
+	return Place{c, PartNumber(at)*PartNumber(c.PerPosition()) + PartNumber(within)}
+}
+
+// Next is the part after it.
+func (p Place) Next() Place { return Place{p.Cadence, p.Number + 1} }
+
+// Index is its place in its segment.
+func (p Place) Index() int { return p.Cadence.Index(p.Number) }
+
+// Start is the media time at which it begins.
+func (p Place) Start() time.Duration { return p.Cadence.Time(p.Number) }
+
+// FramesBefore is how many of a segment's frames, if those are evenly spaced, begin before one of its parts.
+func (c Cadence) FramesBefore(index, ofSegment int) int {
+	return (index*ofSegment + c.Parts() - 1) / c.Parts()
+}
