@@ -91,6 +91,7 @@ type edge struct {
 
 // Run runs an edge until ctx ends and it has drained.
 func Run(ctx context.Context, n *node.Node) error {
+	useHugePages()
 	var players *hlsserver.Server
 	var programme *discovery.Server
 	started, workers := time.Now(), workersFor(n)
