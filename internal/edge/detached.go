@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
@@ -19,12 +22,12 @@ var errNotReading = errors.New("the phone is not reading")
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// detachedSocket is a phone's socket, which only the tick touches, and which never blocks. TLS takes unix.EAGAIN for a
-// temporary error, and carries on with a half-read record at the next Read. Writes gather until flush, which makes all the
+// detachedSocket is a phone's socket, which only the tick touches, and which never blocks. Writes gather until flush, which makes all the
 // records of a frame one system call.
 type detachedSocket struct {
-	fd  rawsock.FD
-	bbr bool
+	fd    rawsock.FD
+	heard *rate.Limiter
+	bbr   bool
 	// readable says that the kernel may have bytes. It saves the system call that would only find that it has no more.
 	readable bool
 	held     *[]byte // nil when there is nothing
@@ -33,24 +36,24 @@ type detachedSocket struct {
 	failed   error
 }
 
-func (s *detachedSocket) read(b []byte) (int, error) {
+// Read returns unix.EAGAIN when it has no more. crypto/tls takes that for a temporary error, and carries on with a half-read record next time.
+func (s *detachedSocket) Read(b []byte) (int, error) {
 	if !s.readable {
 		return 0, unix.EAGAIN
 	}
 	n, err := s.fd.Read(b)
-	s.readable = n == len(b)
+	if s.readable = n == len(b); n > 0 && !s.heard.AllowN(time.Now(), n) {
+		return 0, core.ErrFlood
+	}
 	return n, err
 }
 
-func (s *detachedSocket) gather(b []byte) (int, error) {
+// holding is what to append to.
+func (s *detachedSocket) holding() *[]byte {
 	if s.held == nil {
 		s.held = buffers.Get().(*[]byte)
 	}
-	if len(*s.held)+len(b) > maxHeldBytes {
-		return 0, errNotReading
-	}
-	*s.held = append(*s.held, b...)
-	return len(b), nil
+	return s.held
 }
 
 // flush hands the kernel what it will take.
@@ -66,6 +69,8 @@ func (s *detachedSocket) flush() {
 			buffers.Put(s.held)
 		}
 		s.held = nil
+	} else if len(*s.held) > maxHeldBytes {
+		s.failed = errNotReading
 	}
 }
 

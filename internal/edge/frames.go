@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/net/tlsrecord"
 )
 
 // The server's side of WebSocket's framing (RFC 6455, section 5.2), with no extensions.
@@ -47,7 +48,7 @@ type frameReader struct {
 func (r *frameReader) read(from io.Reader, handle func(opcode byte, payload []byte) error) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], 2*proto.MaxPhoneFrame)
+	*buffer = slices.Grow((*buffer)[:0], 2*proto.MaxPhoneFrame+tlsrecord.MostRecordBytes)
 	for b := append(*buffer, r.partial...); ; {
 		n, readErr := from.Read(b[len(b):cap(b)])
 		rest, err := r.parse(b[:len(b)+n], handle)

@@ -56,7 +56,9 @@ func (e *edge) listen(address string) (net.Listener, error) {
 func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {
 	crowded := int64(e.mostFiles / 2)
 	byLink := func(w http.ResponseWriter, r *http.Request) {
-		socketOf(r).asked()
+		if socketOf(r).asked(); r.URL.Path != proto.PathURL {
+			socketOf(r).transcript.Forget()
+		}
 		l, network := socketOf(r).link.serving(r), e.node.Topology()
 		if network.HasRadios() && network.Whole(e.linkOf(socketOf(r).from).id) != network.Whole(l.id) { // a stock player has roamed
 			w.Header().Set("Connection", "close")
@@ -77,6 +79,11 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	})()
 	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		own := config.Clone()
+		own.KeyLogWriter = &hello.Conn.(*socket).transcript
+		return own, nil
+	}
 	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); ctx.Err() == nil {
 		return err
 	}

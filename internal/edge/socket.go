@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/net/tlsrecord"
 )
 
 // An honest phone sends under a tenth of this. It bounds the floods that hold no message to count: empty
@@ -62,6 +63,8 @@ type socket struct {
 	caller *caller
 	heard  *rate.Limiter
 	bbr    bool
+	// transcript is kept for as long as the connection may be about to become a phone's path.
+	transcript tlsrecord.Transcript
 
 	// written is all that the kernel has taken, or that a blocked Write has for it. promised is the video that the core has
 	// sent, and that Write has yet to be given.
@@ -73,7 +76,7 @@ type socket struct {
 	// These are for whoever reads the socket.
 	visited  bool            // it has asked for a page or a list
 	stock    *stockConn      // nil until it has asked for video by HLS
-	detached *detachedSocket // takes over Read and Write once it is a phone's path
+	detached *detachedSocket // takes over Read and Write once it is a phone's path, if that stays with crypto/tls
 }
 
 func (s *socket) leaveLobby() { s.link.admission.leave(s.caller, s.tcp) }
@@ -98,22 +101,25 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *socket) Read(b []byte) (n int, err error) {
+func (s *socket) Read(b []byte) (int, error) {
 	if s.detached != nil {
-		n, err = s.detached.read(b)
-	} else {
-		n, err = s.Conn.Read(b)
+		return s.detached.Read(b)
 	}
+	n, err := s.Conn.Read(b)
 	if n > 0 && !s.heard.AllowN(time.Now(), n) {
 		return 0, core.ErrFlood
 	}
+	s.transcript.Received(b[:n])
 	return n, err
 }
 
 func (s *socket) Write(b []byte) (int, error) {
 	if s.detached != nil {
-		return s.detached.gather(b)
+		held := s.detached.holding()
+		*held = append(*held, b...)
+		return len(b), nil
 	}
+	s.transcript.Sent(b)
 	before := s.written.Add(int64(len(b))) - int64(len(b)) // after a short write the connection is of no more use
 	if video := min(s.promised.Load(), int64(len(b))); video > 0 {
 		s.promised.Add(-video)

@@ -2,9 +2,9 @@ package edge
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"time"
@@ -63,9 +63,9 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if _, own := l.ownLink(); shared && !own {
 		l = l.link(at.Radio)
 	}
-	phone := &webSocket{link: l, from: s.from, tls: conn, pass: pass, gate: gate{edge: l.edge, rights: pass.Rights}}
-	phone.detachedSocket = detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
-	s.detached = &phone.detachedSocket
+	phone := &webSocket{link: l, from: s.from, pass: pass, gate: gate{edge: l.edge, rights: pass.Rights}}
+	phone.detachedSocket = detachedSocket{fd: fd, heard: s.heard, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
+	phone.takeOver(s, conn.(*tls.Conn))
 	l.post(l.arrival(s, pass.Viewer, func(now time.Duration) {
 		phone.core = l.core
 		if l.worker.Load().watch(phone) != nil {
@@ -117,11 +117,10 @@ func (l *link) greet(ctx context.Context, greeting []byte) (pass trust.Pass, hel
 // webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
 // the frames are made and read in frames.go.
 type webSocket struct {
-	detachedSocket
+	secureSocket
 	gate
 	link    *link
 	core    *core.Link // which stays for as long as it has a path
-	tls     net.Conn
 	pass    trust.Pass
 	path    *core.Path
 	frames  frameReader
@@ -135,13 +134,13 @@ type webSocket struct {
 func (w *webSocket) read() error {
 	w.readable = true
 	defer w.flush() // pongs, and TLS's own answers
-	return w.frames.read(w.tls, func(opcode byte, payload []byte) (err error) {
+	return w.frames.read(&w.secureSocket, func(opcode byte, payload []byte) (err error) {
 		var messages []proto.Message
 		switch opcode {
 		case websocket.BinaryMessage:
 			messages, err = decode(payload)
 		case websocket.PingMessage:
-			_, err = w.tls.Write(append(appendHeader(nil, websocket.PongMessage, len(payload)), payload...))
+			w.write(append(appendHeader(nil, websocket.PongMessage, len(payload)), payload...))
 		case websocket.PongMessage:
 		default:
 			return errClosedByPhone
@@ -154,44 +153,18 @@ func (w *webSocket) read() error {
 	})
 }
 
-// recordBytes is the most that one TLS record holds.
-const recordBytes = 16 << 10
-
-// send fills every TLS record of a frame but the last, since each costs both ends a call. Only the video that shares a record
-// with fields is copied for that. TLS gets the rest where it lies in the store.
 func (w *webSocket) send(send core.Send) {
 	if send.Restart && w.bbr {
 		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
 	}
 	worker := w.link.worker.Load()
-	record := appendHeader(worker.scratch[:0], websocket.BinaryMessage, send.MessageBytes)
-	for i, m := range send.Messages {
-		var video []byte
-		record, video = proto.AppendFields(record, m)
-		head := min(len(video), -len(record)&(recordBytes-1))
-		if record, video = append(record, video[:head]...), video[head:]; len(video) == 0 {
-			continue
-		}
-		tail := len(video) % recordBytes
-		if i == len(send.Messages)-1 {
-			tail = 0
-		}
-		w.write(record)
-		w.write(video[:len(video)-tail])
-		record = append(record[:0], video[len(video)-tail:]...)
+	unwritten := appendHeader(worker.scratch[:0], websocket.BinaryMessage, send.MessageBytes)
+	for _, m := range send.Messages {
+		unwritten = w.writeVideo(proto.AppendFields(unwritten, m))
 	}
-	w.write(record)
-	worker.scratch = record
+	w.write(unwritten)
+	worker.scratch = unwritten
 	w.flush()
-}
-
-func (w *webSocket) write(b []byte) {
-	if len(b) == 0 {
-		return
-	}
-	if _, err := w.tls.Write(b); err != nil {
-		w.failed = err
-	}
 }
 
 // close drops the video that is still in the kernel, as it would take wire time that no budget covers.

@@ -244,7 +244,7 @@ func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newOwnLink(n, time.Now(), &oneSegment{})
 		l.Obey(&proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: []plan.Grant{{Viewer: 7}}}}})
-		w := &webSocket{link: l, core: l.core, tls: &stoppedRead{link: l}}
+		w := &webSocket{link: l, core: l.core, secureSocket: secureSocket{tls: &stoppedRead{link: l}}}
 		w.path = l.core.Open(0, 7, &proto.Hello{}, w)
 		if err := w.read(); err != nil {
 			t.Fatal(err)
