@@ -22,7 +22,7 @@ var errNotReading = errors.New("the phone is not reading")
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// detachedSocket is a phone's socket, which only the tick touches, and which never blocks. Writes gather until flush, which makes all the
+// detachedSocket is a phone's socket, which only the tick touches, and which never blocks. Writes gather until offer, which makes all the
 // records of a frame one system call.
 type detachedSocket struct {
 	fd    rawsock.FD
@@ -56,8 +56,8 @@ func (s *detachedSocket) holding() *[]byte {
 	return s.held
 }
 
-// flush hands the kernel what it will take.
-func (s *detachedSocket) flush() {
+// offer hands the kernel what it will take.
+func (s *detachedSocket) offer() {
 	if s.held == nil {
 		return
 	}
@@ -74,8 +74,8 @@ func (s *detachedSocket) flush() {
 	}
 }
 
-func (s *detachedSocket) poll() (pathrate.Reading, error) {
-	s.flush()
+// meter is to follow an offer.
+func (s *detachedSocket) meter() (pathrate.Reading, error) {
 	r, err := readMeter(s.fd, s.written, s.bbr)
 	if s.held != nil {
 		r.Unsent += len(*s.held)

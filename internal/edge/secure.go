@@ -6,11 +6,12 @@ import (
 	"errors"
 	"net"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/net/tlsrecord"
 )
 
 // secureSocket is TLS on a phone's socket. Nearly all phones speak TLS 1.3 with AES, and package tlsrecord has their records. The others
-// stay with crypto/tls, which costs three copies of their video.
+// stay with crypto/tls, which costs a little more.
 type secureSocket struct {
 	detachedSocket
 	tls     net.Conn // nil unless it stays
@@ -34,7 +35,7 @@ func (s *secureSocket) Read(b []byte) (int, error) {
 	n, err := s.records.Read(&s.detachedSocket, b)
 	if alert, is := errors.AsType[tls.AlertError](err); is {
 		held := s.holding()
-		*held = s.records.SealAlert(*held, alert)
+		*held = s.records.Alert(*held, alert)
 	}
 	return n, err
 }
@@ -42,18 +43,21 @@ func (s *secureSocket) Read(b []byte) (int, error) {
 func (s *secureSocket) write(b []byte) {
 	if s.tls == nil {
 		held := s.holding()
-		*held = s.records.Seal(*held, b)
+		*held = s.records.Append(*held, b)
 	} else if _, err := s.tls.Write(b); err != nil {
 		s.failed = err
 	}
 }
 
-// writeVideo writes some fields and the video that follows them, but for a rest. It returns that in the fields' memory, to be written next.
-func (s *secureSocket) writeVideo(fields, video []byte) (rest []byte) {
-	if s.tls != nil {
-		return append(fields, video...)
+// flush sends what has been written, as far as the kernel has room.
+func (s *secureSocket) flush() {
+	if s.held != nil {
+		*s.held = s.records.Seal(*s.held)
 	}
-	held := s.holding()
-	*held, rest = s.records.SealShared(*held, fields, video)
-	return rest
+	s.offer()
+}
+
+func (s *secureSocket) poll() (pathrate.Reading, error) {
+	s.flush()
+	return s.meter()
 }

@@ -158,12 +158,14 @@ func (w *webSocket) send(send core.Send) {
 		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
 	}
 	worker := w.link.worker.Load()
-	unwritten := appendHeader(worker.scratch[:0], websocket.BinaryMessage, send.MessageBytes)
+	worker.scratch = appendHeader(worker.scratch[:0], websocket.BinaryMessage, send.MessageBytes)
 	for _, m := range send.Messages {
-		unwritten = w.writeVideo(proto.AppendFields(unwritten, m))
+		fields, video := proto.AppendFields(worker.scratch, m)
+		w.write(fields)
+		w.write(video)
+		worker.scratch = fields[:0]
 	}
-	w.write(unwritten)
-	worker.scratch = unwritten
+	w.write(worker.scratch) // the header of a frame with no messages
 	w.flush()
 }
 

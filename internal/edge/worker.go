@@ -44,7 +44,7 @@ type worker struct {
 	poller   rawsock.Poller
 	phones   map[rawsock.FD]*webSocket
 	locateAt time.Duration // when next to look up its phones
-	scratch  []byte        // for a record that is being filled
+	scratch  []byte        // for a message's fields
 }
 
 // inbox has the events that wait for the next tick.

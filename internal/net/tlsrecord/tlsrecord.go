@@ -2,7 +2,7 @@
 // no I/O, and its cipher is Go's AES-GCM.
 //
 // crypto/tls copies all that it sends twice, and keeps a connection's state in a dozen objects, each a cache miss for a server that
-// writes to thousands in turn. A Conn seals video where it lies, straight into the buffer that goes to the kernel.
+// writes to thousands in turn. A Conn copies video once, into the buffer that goes to the kernel, and seals it there.
 //
 // The invariant is that no nonce is used twice. So a Conn's sequence numbers are not guessed: they come from opening every record that
 // crypto/tls has sealed with the same key (transcript.go), which must never write again.
@@ -79,16 +79,20 @@ func (d *direction) nextNonce() []byte {
 	return d.nonce[:]
 }
 
-// seal appends a record of inner, which is some content and then its type. inner may lie just where the record's body goes.
-func (d *direction) seal(out, inner []byte) []byte {
-	out = binary.BigEndian.AppendUint16(append(out, dataContent, 3, 3), uint16(len(inner)+tagBytes))
-	return d.aead.Seal(out, d.nextNonce(), inner, out[len(out)-headerBytes:])
+// begin appends a record's header, but for its length.
+func begin(out []byte) []byte { return append(out, dataContent, 3, 3, 0, 0) }
+
+// seal encrypts the record that ends out, which has a header and so much content.
+func (d *direction) seal(out []byte, contentBytes int, kind byte) []byte {
+	body := len(out) - contentBytes
+	out = append(slices.Grow(out, 1+tagBytes), kind)
+	binary.BigEndian.PutUint16(out[body-2:], uint16(contentBytes+1+tagBytes))
+	return d.aead.Seal(out[:body], d.nextNonce(), out[body:], out[body-headerBytes:body])
 }
 
-func (d *direction) sealCopy(out, content []byte, kind byte) []byte {
-	out = slices.Grow(out, headerBytes+len(content)+1+tagBytes)
-	body := len(out) + headerBytes
-	return d.seal(out, append(append(out[body:body], content...), kind))
+// send appends a whole record.
+func (d *direction) send(out, content []byte, kind byte) []byte {
+	return d.seal(append(begin(out), content...), len(content), kind)
 }
 
 // open decrypts a whole record in place.
@@ -127,6 +131,7 @@ func cut(stream []byte) (record, rest []byte, err error) {
 // Conn is the server's side of one connection. It is not safe for concurrent use.
 type Conn struct {
 	out        direction
+	unsealed   int  // the content of the record that is being filled
 	owesUpdate bool // the client has asked for one
 
 	in        direction
@@ -134,10 +139,26 @@ type Conn struct {
 	handshake []byte // of a KeyUpdate, which may come in several records
 }
 
-// Seal appends the records of some data.
-func (c *Conn) Seal(out, data []byte) []byte {
-	for content := range slices.Chunk(data, mostContentBytes) {
-		out = c.out.sealCopy(c.renew(out), content, dataContent)
+// Append adds data to out, in records that are as long as can be. The last is left in the clear for more, so out must not be sent until
+// it has been given to Seal.
+func (c *Conn) Append(out, data []byte) []byte {
+	for len(data) > 0 {
+		if c.unsealed == 0 {
+			out = begin(c.renew(out))
+		}
+		n := min(len(data), mostContentBytes-c.unsealed)
+		out, data = append(out, data[:n]...), data[n:]
+		if c.unsealed += n; c.unsealed == mostContentBytes {
+			out = c.Seal(out)
+		}
+	}
+	return out
+}
+
+// Seal ends the record that is being filled, if there is one.
+func (c *Conn) Seal(out []byte) []byte {
+	if c.unsealed > 0 {
+		out, c.unsealed = c.out.seal(out, c.unsealed, dataContent), 0
 	}
 	return out
 }
@@ -145,41 +166,17 @@ func (c *Conn) Seal(out, data []byte) []byte {
 // renew comes before each record of data.
 func (c *Conn) renew(out []byte) []byte {
 	if c.owesUpdate || c.out.sequence >= mostRecords-1 {
-		out = c.out.sealCopy(out, []byte(keyUpdateHeader+"\x00"), handshakeContent)
+		out = c.out.send(out, []byte(keyUpdateHeader+"\x00"), handshakeContent)
 		c.out.update()
 		c.owesUpdate = false
 	}
 	return out
 }
 
-// To copy under leastSharedBytes costs less than records of their own. One byte in 256 of video can end a record, so one of the last searchedBytes nearly always does.
-const leastSharedBytes, searchedBytes = 8 << 10, 2 << 10
-
-// SealShared appends the records of head and then of shared, which it neither changes nor copies. But it leaves a short rest unsealed, in
-// head's memory, for the caller to add to and seal next.
-//
-// The cipher must find a record's type after its content. So each record ends before a byte of shared that has that value, and the next
-// begins with it. The records' lengths show where those bytes are, so shared must be video, and no secret.
-func (c *Conn) SealShared(out, head, shared []byte) (records, rest []byte) {
-	if len(shared) >= leastSharedBytes {
-		out, head = c.Seal(out, head), head[:0]
-	}
-	for len(shared) >= leastSharedBytes {
-		from := min(len(shared), mostContentBytes+1) - searchedBytes
-		if i := bytes.LastIndexByte(shared[from:from+searchedBytes], dataContent); i >= 0 {
-			out, shared = c.out.seal(c.renew(out), shared[:from+i+1]), shared[from+i:]
-		} else {
-			length := min(len(shared), mostContentBytes)
-			out, shared = c.Seal(out, shared[:length]), shared[length:]
-		}
-	}
-	return out, append(head, shared...)
-}
-
-// SealAlert appends the record that tells the client why Read has failed.
-func (c *Conn) SealAlert(out []byte, why tls.AlertError) []byte {
+// Alert appends the record that tells the client why Read has failed.
+func (c *Conn) Alert(out []byte, why tls.AlertError) []byte {
 	const fatal = 2
-	return c.out.sealCopy(out, []byte{fatal, byte(why)}, alertContent)
+	return c.out.send(c.Seal(out), []byte{fatal, byte(why)}, alertContent)
 }
 
 // Read reads once from a socket, and leaves in b the data of all records that are then whole, which may be none. b must have
