@@ -156,7 +156,7 @@ help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 14
 
 deps: web/node_modules
-	@tools/install go gcc ffmpeg chromium certutil strace
+	@tools/install go gcc ffmpeg chromium certutil strace openssl
 
 # The linter and the packager have modules of their own, so that their dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps
