@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
@@ -20,17 +22,18 @@ func (e *edge) Obey(orders *proto.Orders) {
 }
 
 func (e *edge) obey(orders *proto.Orders) {
-	if e.node.Records != nil && record.Whole(orders.ID) && e.node.Topology().HasRadios() {
-		e.obeyAndRecord(orders, e.workers, &coreedge.Dealt{})
-	} else {
-		e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Obey(now, orders) })
+	var named []*link
+	for _, t := range orders.Tables {
+		named = append(named, e.link(t.Link))
 	}
-	e.deal.Follow(orders, e.node.Topology(), len(e.workers))
-	for id, worker := range e.deal {
-		l := e.link(id)
-		l.moveTo(e.workers[worker])
-		l.wake()
-	}
+	record := e.dealtRecorder(orders.ID)
+	e.eachWorker(func(now time.Duration, w *worker) {
+		w.core.Obey(now, orders)
+		for _, l := range named {
+			l.hear(now, w, func(time.Duration) {})
+		}
+		record(w)
+	})
 	for _, sponsor := range orders.Table(plan.LinkID(e.id)).Sponsors {
 		e.sponsors.Store(plan.EdgeID(sponsor), true)
 	}
@@ -48,17 +51,27 @@ func (e *edge) obey(orders *proto.Orders) {
 	}
 }
 
-// obeyAndRecord holds each worker until all have obeyed, so that no grant leaves before it is written down.
-func (e *edge) obeyAndRecord(orders *proto.Orders, rest []*worker, dealt *coreedge.Dealt) {
-	if len(rest) == 0 {
-		e.node.Records.Write(record.WholePlan(e.node.Name, plan.Plan{ID: orders.ID, Grants: dealt.Grants()}, e.node.Venue().LinkName))
-		return
+// dealtRecorder returns what each worker calls once it has obeyed a plan. If the edge's grants of that are to be recorded, the call
+// holds it until all have, so that no grant leaves before it is written down.
+func (e *edge) dealtRecorder(id plan.ID) func(*worker) {
+	if e.node.Records == nil || !record.Whole(id) || !e.node.Topology().HasRadios() {
+		return func(*worker) {}
 	}
-	rest[0].tell(func(now time.Duration) {
-		rest[0].core.Obey(now, orders)
-		dealt.Add(rest[0].core)
-		e.obeyAndRecord(orders, rest[1:], dealt)
+	var dealt coreedge.Dealt
+	var adding sync.Mutex
+	var added sync.WaitGroup
+	added.Add(len(e.workers))
+	write := sync.OnceFunc(func() {
+		added.Wait()
+		e.node.Records.Write(record.WholePlan(e.node.Name, plan.Plan{ID: id, Grants: dealt.Grants()}, e.node.Venue().LinkName))
 	})
+	return func(w *worker) {
+		adding.Lock()
+		dealt.Add(w.core)
+		adding.Unlock()
+		added.Done()
+		write()
+	}
 }
 
 // noteHandovers finds the planned moves that a plan announces, makes or calls off.
@@ -79,13 +92,20 @@ func (e *edge) noteHandovers(before, after plan.Senders) {
 
 // Report implements uplink.Workers.
 func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
-	for _, w := range e.workers {
-		w.tell(func(now time.Duration) {
-			for _, l := range w.core.Links() {
-				w.links[l.ID].players.Report(now, l)
-			}
-			w.core.Report(now, b, rosters)
-		})
+	type report struct {
+		proto.Batch
+		rosters coreedge.Rosters
+	}
+	for _, own := range askWorkers(e, func(now time.Duration, w *worker) *report {
+		for _, l := range w.core.Links() {
+			w.links[l.ID].players.Report(now, l)
+		}
+		own := &report{rosters: coreedge.Rosters{}}
+		w.core.Report(now, &own.Batch, own.rosters)
+		return own
+	}) {
+		coreedge.Merge(b, &own.Batch)
+		maps.Copy(rosters, own.rosters)
 	}
 	e.unsent.report(time.Now(), b)
 }
@@ -99,10 +119,16 @@ func (e *edge) claim() loan.Claims {
 		return nil
 	}
 	claims := loan.Claims{}
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Claim(now, claims) })
+	for _, own := range askWorkers(e, func(now time.Duration, w *worker) loan.Claims {
+		own := loan.Claims{}
+		w.core.Claim(now, own)
+		return own
+	}) {
+		maps.Copy(claims, own)
+	}
 	return claims
 }
 
 func (e *edge) hearClaims(from plan.EdgeID, relation loan.Relation, claims loan.Claims) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Hear(now, from, relation, claims) })
+	e.eachWorker(func(now time.Duration, w *worker) { w.core.Hear(now, from, relation, claims) })
 }

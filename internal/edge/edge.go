@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -82,8 +81,8 @@ type edge struct {
 
 	sponsors  sync.Map                     // has each plan.EdgeID that a plan has named as one
 	orders    atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
-	deal      coreedge.Deal                // only obey uses it
 	obeying   sync.Mutex                   // is held for that
+	moving    sync.RWMutex                 // keeps a link from changing worker while all get an event, which it would then get twice or never
 	dismissal *saved.File
 	unsent    *unsent
 	obeyed    chan struct{} // wakes the telling of claims
@@ -154,7 +153,7 @@ func workersFor(n *node.Node) int {
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(), obeyed: make(chan struct{}, 1),
-		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
+		handshakes: newHandshakes(workers), refusals: newRefusals(), locations: locations.NewServer(n),
 	}
 	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)
 	e.revocations, e.cannotJudge = ticketing.NewRevocations(n.DataDir, n.Keys.SetRevocations), e.missingFacts
@@ -178,24 +177,36 @@ func (e *edge) run(ctx context.Context) {
 	for _, w := range e.workers {
 		running.Go(func() { w.run(ctx) })
 	}
+	e.dealLinks(ctx)
 	running.Wait()
 }
 
-// eachWorker gives the workers an event, one after the other.
-func (e *edge) eachWorker(event func(now time.Duration, w *coreedge.Worker)) {
+// eachWorker gives the workers an event side by side, and returns when all have had it. In turn, a plan would wait for the sum of their ticks.
+func (e *edge) eachWorker(event func(now time.Duration, w *worker)) {
+	e.moving.RLock()
+	defer e.moving.RUnlock()
+	var told sync.WaitGroup
 	for _, w := range e.workers {
-		w.tell(func(now time.Duration) { event(now, w.core) })
+		told.Go(func() { w.tell(func(now time.Duration) { event(now, w) }) })
 	}
+	told.Wait()
+}
+
+// askWorkers is eachWorker for a question.
+func askWorkers[T any](e *edge, question func(now time.Duration, w *worker) T) []T {
+	answers := make([]T, len(e.workers))
+	e.eachWorker(func(now time.Duration, w *worker) { answers[w.index] = question(now, w) })
+	return answers
 }
 
 // states describes the links that the edge sends on, or has phones of.
-func (e *edge) states() (all []core.State) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) {
-		for _, l := range w.Links() {
-			all = append(all, l.State(now))
+func (e *edge) states() []core.State {
+	return slices.Concat(askWorkers(e, func(now time.Duration, w *worker) (own []core.State) {
+		for _, l := range w.core.Links() {
+			own = append(own, l.State(now))
 		}
-	})
-	return all
+		return own
+	})...)
 }
 
 func (e *edge) paths() (count int) {
@@ -219,7 +230,7 @@ func (e *edge) thrifty() bool {
 }
 
 func (e *edge) drain() {
-	e.eachWorker(func(_ time.Duration, w *coreedge.Worker) { w.Stop() })
+	e.eachWorker(func(_ time.Duration, w *worker) { w.core.Stop() })
 	until := time.Now().Add(mostDrainTime)
 	if e.paths() > 0 {
 		time.Sleep(drainTime)

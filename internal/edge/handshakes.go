@@ -29,3 +29,13 @@ func (h handshakes) allow(sinceTick time.Duration) {
 		}
 	}
 }
+
+// allowHandshakes follows a tick. The cores of workers that rest are free for them, so the first worker allows theirs too.
+func (w *worker) allowHandshakes(sinceTick time.Duration) {
+	w.handshakes.allow(sinceTick)
+	for _, other := range w.workers {
+		if w.index == 0 && other.resting.Load() {
+			w.handshakes.allow(sinceTick)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type link struct {
 	// worker changes only while both the old and the new one are locked. It is nil for the addresses that are on no link.
 	worker atomic.Pointer[worker]
 	change atomic.Pointer[hlsserver.SenderChange] // may be nil
+	took   atomic.Int64                           // the time of its ticks since the links were last dealt
 
 	mounted sync.Once
 	handler http.Handler
@@ -60,7 +61,7 @@ func (e *edge) link(id plan.LinkID) *link {
 		all.byID = map[plan.LinkID]*link{}
 	}
 	if all.byID[id] == nil {
-		all.byID[id] = newLink(e, id, e.workers[int(id)%len(e.workers)])
+		all.byID[id] = newLink(e, id, e.workerFor(id))
 	}
 	return all.byID[id]
 }
@@ -132,6 +133,7 @@ func (l *link) post(event func(now time.Duration)) {
 			l.post(event)
 		}
 	})
+	w.rouse()
 }
 
 // hear needs a worker's lock, and is false if the link has gone to another.
@@ -151,27 +153,4 @@ func (l *link) wake() { l.tell(func(time.Duration) {}) }
 func ask[T any](l *link, question func(now time.Duration) T) (answer T) {
 	l.tell(func(now time.Duration) { answer = question(now) })
 	return answer
-}
-
-// moveTo hands the link to a worker, with its phones. Only one goroutine calls it, so no other holds two workers' locks.
-func (l *link) moveTo(to *worker) {
-	from := l.worker.Load()
-	if from == to {
-		return
-	}
-	from.mu.Lock()
-	defer from.mu.Unlock()
-	to.mu.Lock()
-	defer to.mu.Unlock()
-	from.core.Give(l.id, to.core)
-	for fd, phone := range from.phones {
-		if phone.link == l {
-			from.unwatch(fd)
-			if to.watch(phone) != nil {
-				phone.core.Closed(phone.path)
-			}
-		}
-	}
-	to.links[l.id] = l
-	l.worker.Store(to)
 }

@@ -12,8 +12,12 @@ import (
 
 // newOwnLink is the link of an edge that has only that one.
 func newOwnLink(n *node.Node, started time.Time, store store) *link {
+	return newOwnLinkOf(n, started, store, 1)
+}
+
+func newOwnLinkOf(n *node.Node, started time.Time, store store, workers int) *link {
 	n.Metrics = prometheus.NewRegistry() // a test may make several on one node
-	l, _ := newEdge(n, started, store, 1).ownLink()
+	l, _ := newEdge(n, started, store, workers).ownLink()
 	l.cannotJudge = func() error { return nil } // it runs with no disk and no controllers
 	return l
 }

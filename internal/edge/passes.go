@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
-	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -48,13 +47,17 @@ func (s savedPasses) run(ctx context.Context) {
 
 func (e *edge) passes() holders {
 	all := holders{}
-	e.eachWorker(func(_ time.Duration, w *coreedge.Worker) {
-		for _, l := range w.Links() {
+	for _, own := range askWorkers(e, func(_ time.Duration, w *worker) holders {
+		own := holders{}
+		for _, l := range w.core.Links() {
 			if ids := l.Passes(); len(ids) > 0 {
-				all[l.ID] = ids
+				own[l.ID] = ids
 			}
 		}
-	})
+		return own
+	}) {
+		maps.Copy(all, own)
+	}
 	return all
 }
 

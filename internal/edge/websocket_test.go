@@ -36,9 +36,11 @@ type hall struct {
 	stop      func()
 }
 
-func newHall(t *testing.T) hall {
+func newHall(t *testing.T) hall { return newHallOf(t, 1) }
+
+func newHallOf(t *testing.T, workers int) hall {
 	dir := t.TempDir()
-	l := newOwnLink(benchNodeIn(t, dir), time.Now(), &oneSegment{heard: time.Now()})
+	l := newOwnLinkOf(benchNodeIn(t, dir), time.Now(), &oneSegment{heard: time.Now()}, workers)
 	authority, err := trust.OpenAuthority(filepath.Join(dir, node.AuthorityFolder))
 	if err != nil {
 		t.Fatal(err)

@@ -33,7 +33,12 @@ type conn interface {
 // the lock throughout, which is safe because nothing in a tick can wait. Other goroutines only leave events for the next tick.
 type worker struct {
 	*edge
-	inbox   inbox
+	index  int
+	inbox  inbox
+	roused chan struct{}
+	// resting says that it has no links, and ticks only as slots end. The first worker never rests, since its lateness is that of the edge.
+	resting atomic.Bool
+	took    atomic.Int64 // the time of its ticks since the links were last dealt
 	watched atomic.Int64 // how many phones it has
 	thrifty atomic.Bool
 
@@ -69,7 +74,12 @@ func (b *inbox) take() (events []func(now time.Duration)) {
 func newWorker(e *edge, index int) *worker {
 	view := e.store.View(index)
 	config := coreedge.Config{Edge: e.id, Ladder: e.node.Venue().Ladder, Store: view}
-	return &worker{edge: e, view: view, core: coreedge.NewWorker(e.now(), config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
+	w := &worker{
+		edge: e, index: index, roused: make(chan struct{}, 1), view: view, core: coreedge.NewWorker(e.now(), config, e.settings()),
+		links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{},
+	}
+	w.resting.Store(index > 0)
+	return w
 }
 
 func (e *edge) settings() coreedge.Settings {
@@ -81,7 +91,28 @@ func (e *edge) settings() coreedge.Settings {
 func (w *worker) tell(event func(now time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	event(w.now())
+	if w.index > 0 && w.core.Rest(w.now()) {
+		w.hearOfParts(w.now()) // its view is stale
+	}
+	if event(w.now()); len(w.core.Links()) > 0 {
+		w.rouse()
+	}
+}
+
+// rouse ends any rest.
+func (w *worker) rouse() {
+	if w.resting.Load() {
+		select {
+		case w.roused <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (w *worker) hearOfParts(now time.Duration) {
+	for _, ref := range w.view.Advance(now) {
+		w.core.Grown(now, ref)
+	}
 }
 
 func (w *worker) watch(phone *webSocket) error {
@@ -114,13 +145,17 @@ func (w *worker) run(ctx context.Context) {
 	var settled *venue.Venue
 	var ticked time.Duration
 	for every, slot, over := core.TickEvery, w.now()/plan.Slot, false; !over; loop.Turn() {
-		<-ticker.C
+		select {
+		case <-ticker.C:
+		case <-w.roused:
+		}
 		var slots []endedSlot
 		w.tell(func(began time.Duration) {
 			if v := w.node.Venue(); v != settled {
 				settled = v
 				w.settle()
 			}
+			w.resting.Store(w.index > 0 && len(w.core.Links()) == 0) // before the inbox is read, so that a later event rouses it
 			for _, event := range w.inbox.take() {
 				event(w.now())
 			}
@@ -132,15 +167,20 @@ func (w *worker) run(ctx context.Context) {
 			w.followRoams(began)
 			slots = w.tick()
 			took := w.now() - began
+			w.took.Add(int64(took))
 			w.core.Governor.Took(took)
 			if w.core.Governor.Crawling() { // as many as would fill its ticks would keep it from reading its plans
 				ticked = began - core.TickEvery
 			}
-			w.handshakes.allow(began - ticked)
+			w.allowHandshakes(began - ticked)
 			ticked = began
 			w.thrifty.Store(w.core.Governor.Thrifty())
+			next := w.core.Governor.NextTick()
+			if w.resting.Store(w.resting.Load() && len(w.core.Links()) == 0); w.resting.Load() {
+				next = plan.Slot - began%plan.Slot
+			}
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
-			if next := w.core.Governor.NextTick(); next != every || took > 4*core.TickEvery {
+			if next != every || took > 4*core.TickEvery {
 				every = next
 				ticker.Reset(every)
 			}
@@ -187,16 +227,14 @@ func (w *worker) tick() (slots []endedSlot) {
 			}
 		}
 	}
-	now := w.now()
-	for _, ref := range w.view.Advance(now) {
-		w.core.Grown(now, ref)
-	}
+	w.hearOfParts(w.now())
 	ticks := w.core.Begin(w.now())
 	for _, c := range w.core.Links() {
-		l := w.links[c.ID]
+		l, began := w.links[c.ID], w.now()
 		for _, slot := range w.serve(l, c, ticks) {
 			slots, l.writes = append(slots, endedSlot{slot, l, l.writes}), 0
 		}
+		l.took.Add(int64(w.now() - began))
 	}
 	return slots
 }

@@ -79,13 +79,24 @@ func (w *Worker) index(id plan.LinkID) int {
 	return slices.IndexFunc(w.links, func(l *link.Link) bool { return l.ID == id })
 }
 
-// Give moves a link, if it exists, to another worker that has obeyed the same orders.
+// Give moves a link, if it exists, to another worker that has obeyed the same orders. One that has been resting is likely to be as late.
 func (w *Worker) Give(id plan.LinkID, to *Worker) {
 	if i := w.index(id); i >= 0 {
+		if len(to.links) == 0 {
+			*to.Governor = *w.Governor
+		}
 		to.links, w.links[i].Governor, w.links[i].Store = append(to.links, w.links[i]), to.Governor, to.config.Store
 		w.links[i].Claims = to.claims
 		w.links = slices.Delete(w.links, i, i+1)
 	}
+}
+
+// Rest tells whether the worker has no links. If so, it has needed no tick until now, and is not late.
+func (w *Worker) Rest(now time.Duration) bool {
+	if len(w.links) == 0 {
+		*w.Governor = *overload.New(now)
+	}
+	return len(w.links) == 0
 }
 
 // Obey has every link follow orders that have passed the session's fence. The caller then makes the links that they add.
@@ -147,6 +158,13 @@ func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
 		b.Links = append(b.Links, l.Batch(now))
 		rosters[l.ID] = l.Roster()
 	}
+}
+
+// Merge adds to a batch what a worker has reported into an empty one, so that workers can report side by side.
+func Merge(b, own *proto.Batch) {
+	s := &b.Status
+	s.Leaving, s.Deaf, s.Slow, s.Lagging = s.Leaving || own.Status.Leaving, s.Deaf || own.Status.Deaf, s.Slow || own.Status.Slow, s.Lagging || own.Status.Lagging
+	s.BusyPercent, b.Links = max(s.BusyPercent, own.Status.BusyPercent), append(b.Links, own.Links...)
 }
 
 // Claim adds the worker's links to what the other edges are told.

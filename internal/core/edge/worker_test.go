@@ -1,7 +1,6 @@
 package edge_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -232,22 +231,6 @@ func TestOneSignatureAnswersThePhonesOfManyLinks(t *testing.T) {
 	}
 	if len(roots) > 2 { // the first link's goes at once
 		t.Errorf("the origin signed %d times", len(roots))
-	}
-}
-
-func TestLinksAreDealtToTheWorkerWithTheLeastAndStayThere(t *testing.T) {
-	venue, deal := shared(slices.Repeat([]plan.Kbps{1000}, 12)...), edge.Deal{}
-	follow := func(links ...plan.LinkID) {
-		var orders proto.Orders
-		for _, id := range links {
-			orders.Tables = append(orders.Tables, proto.Table{Link: id})
-		}
-		deal.Follow(&orders, venue, 3)
-	}
-	follow(0, 3, 6, 9)
-	follow(0, 1, 2, 6, 9)
-	if want := (edge.Deal{0: 0, 9: 0, 1: 1, 2: 1, 6: 2}); !maps.Equal(deal, want) {
-		t.Errorf("got %v, want %v", deal, want)
 	}
 }
 

@@ -51,7 +51,10 @@ func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers, 
 	go func() {
 		for sleep.For(ctx, edge.PulseEvery*3/4) {
 			briefing.pulse(time.Now())
-			u.with(u.session.Pulse)
+			if u.mu.TryLock() { // while it waits for the workers no plan is read, but the process is not standing still
+				u.session.Pulse(time.Since(u.started))
+				u.mu.Unlock()
+			}
 		}
 	}()
 	lines := lines{uplink: u, open: map[string]*line{}}
