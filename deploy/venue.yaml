@@ -70,6 +70,10 @@ links:
   # With air in place of subnets, it is a radio (docs/wifi.md). That is the share of all time in which it can send, and kbps is the wire behind it.
   # - { name: east-1-5g, id: 3, kbps: 1000000, air: 0.88, aliases: ["02:00:00:00:0a:01"] }
 
+# The seats, for `kestrel plan` (docs/planning.md). Each stand's fans are taken to be spread evenly over its links.
+stands: []
+  # - { name: North stand, seats: 600, links: ["north-*"] }
+
 wifi:
   subnets: [] # the addresses of the phones on all the radios, such as [10.30.0.0/16]
   # Where `kestrel locator` learns which phone is on which radio (docs/wifi.md).

@@ -35,7 +35,7 @@ func TestTheVenueFileShowsEveryKey(t *testing.T) {
 }
 
 func TestTheVenueFilesOtherKindsOfLinkAndItsRoomsWork(t *testing.T) {
-	text := []byte(strings.NewReplacer("  # - ", "  - ", "subnets: []", "subnets: [10.30.0.0/16]", "rooms: []", "rooms:").Replace(string(VenueFile)))
+	text := []byte(strings.NewReplacer("  # - ", "  - ", "subnets: []", "subnets: [10.30.0.0/16]", "rooms: []", "rooms:", "stands: []", "stands:").Replace(string(VenueFile)))
 	_, err := venue.Parse(text)
 	rig.Must(t, err)
 	var shown struct{ Links []map[string]any }
@@ -45,9 +45,10 @@ func TestTheVenueFilesOtherKindsOfLinkAndItsRoomsWork(t *testing.T) {
 			t.Errorf("venue.yaml does not show links.%s", key)
 		}
 	}
-	var rooms struct{ Rooms any }
+	var rooms struct{ Rooms, Stands any }
 	rig.Must(t, yaml.Unmarshal(text, &rooms))
 	wantKeys(t, "commented rooms.", reflect.TypeFor[[]venue.Room](), rooms.Rooms)
+	wantKeys(t, "commented stands.", reflect.TypeFor[[]venue.Stand](), rooms.Stands)
 }
 
 // wantKeys looks for every field of typ in shown. The first item of a list speaks for the list.
@@ -71,7 +72,7 @@ func wantKeys(t *testing.T, prefix string, typ reflect.Type, shown any) {
 		if !ok {
 			t.Errorf("venue.yaml does not show %s%s", prefix, key)
 		}
-		if key != "rooms" { // a venue has none by default, so comments show them
+		if key != "rooms" && key != "stands" { // a venue has none by default, so comments show them
 			wantKeys(t, prefix+key+".", field.Type, value)
 		}
 	}

@@ -98,6 +98,7 @@ func (m *mistakes) checkNodes(v *Venue) {
 	}
 	m.checkEdgesAndLinks(v, names, addresses)
 	m.checkRooms(v, names)
+	m.checkStands(v)
 }
 
 func (m *mistakes) checkRate(key string, kbps plan.Kbps) {

@@ -25,6 +25,7 @@ type Venue struct {
 	Rooms       []Room       `yaml:"rooms,omitempty"`
 	WiFi        WiFi         `yaml:"wifi,omitempty"`
 	Links       []Link       `yaml:"links"`
+	Stands      []Stand      `yaml:"stands,omitempty"`
 	Doors       Doors        `yaml:"doors,omitempty"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 

@@ -204,6 +204,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 
   Proof of the network:
     %[1]s/?walk  is the walk test, which the console ticks off. This hall has wires, and no radios.
+    %[7]s plan %[9]s/venue.yaml --seats 100  says what a crowd would get here.
 
   Other players need a ticket:
     TICKET=%[4]s

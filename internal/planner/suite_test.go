@@ -1,0 +1,3 @@
+package planner
+
+//suite:package quick virtual no-race
