@@ -3,7 +3,6 @@ package hls
 import (
 	"cmp"
 	"errors"
-	"net/url"
 	"path"
 	"strconv"
 	"strings"
@@ -24,8 +23,14 @@ type Reload struct {
 	parts  int
 }
 
+// Query is that of an address.
+type Query interface {
+	Has(key string) bool
+	Get(key string) string
+}
+
 // ParseReload reads a blocking reload's query. Any playlist answers a request that has none.
-func ParseReload(query url.Values) (Reload, error) {
+func ParseReload(query Query) (Reload, error) {
 	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
 		return Reload{}, nil
 	}
