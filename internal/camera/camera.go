@@ -246,7 +246,7 @@ func Encoded(dir string) bool {
 }
 
 // Loop feeds the origins from the clip in dir, over and over, until ctx ends. It needs no ffmpeg and little CPU. The clip
-// keeps to a timetable from when it began, so clips that begin together stay in step.
+// keeps to a timetable from when it began, so clips that begin together stay in step. Dubs need the usual Parts.
 func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string, began time.Time, dubs ...Dub) error {
 	file, err := os.Open(clipPath(dir))
 	if err != nil {
@@ -260,15 +260,16 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 	s := startSender(ctx, client, feed)
 	defer s.stop()
 	s.dater.punctual = true
+	cadence, _ := media.CadenceOf(feed.Parts)
 	for first := s.next; err == nil; {
 		end := s.next + media.PositionOf(seqs, 0)
-		err = cut(io.NewSectionReader(file, 0, 1<<62), clipRate, func(f *footage) error {
+		err = cutWith(io.NewSectionReader(file, 0, 1<<62), clipRate, cadence, nil, func(f *footage) error {
 			if s.next == end { // the rest is less than a segment
 				_, err := f.take(end)
 				return err
 			}
 			filmed := began.Add(first.Until(s.next + 1))
-			if !sleep.For(ctx, time.Until(filmed)) {
+			if !sleep.For(ctx, time.Until(filmed)-cadence.Time(media.PartNumber(cadence.PerPosition()-1-f.within))) {
 				return ctx.Err()
 			}
 			return s.send(dubbed{f, dubs, end - media.PositionOf(seqs, 0)}, filmed)

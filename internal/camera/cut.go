@@ -182,7 +182,10 @@ func (f *footage) held() int {
 func (f *footage) ready(ended bool) bool {
 	frames := f.held()
 	_, wanted := f.nextFrames()
-	hasSound := f.soundID == 0 || len(f.sound) >= side.Frames(f.next)
+	hasSound := f.soundID == 0 || len(f.sound) >= side.Frames(f.next) || f.sides.needsNone()
+	if f.sides.passesOwn() {
+		hasSound = !f.sides.own.Awaited(f.next, f.sideStamp(false))
+	}
 	if hasSound && f.sides != nil && frames < f.framesIn(media.PartTime+side.Patience) {
 		hasSound = !f.sides.awaits(f.next, f.sideStamp(false))
 	}
@@ -222,6 +225,9 @@ func (f *footage) take(position media.Position) (part ingest.Part, err error) {
 		part = append(part, chunk)
 	}
 	chunk, err := side.SoundPart(at, f.nextSound)
+	if f.sides.passesOwn() { // the encoder's has been taken all the same, so it is in step should it be needed again
+		chunk, err = f.sides.own.Part(at, f.sideStamp(false))
+	}
 	if part = append(part, chunk); err != nil || f.sides == nil {
 		return part, err
 	}

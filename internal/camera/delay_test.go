@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera"
 	"github.com/kestrel-fabric/kestrel/internal/camera/matroska"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/edge"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -63,7 +64,8 @@ func BenchmarkFromTheCameraToAPhone(b *testing.B) {
 					if mode == "passed" {
 						feed.PassthroughKbps = []plan.Kbps{800}
 					}
-					ages := agesOfParts(b, feed, sound)
+					ages, misdated := agesOfParts(b, feed, sound)
+					b.ReportMetric(float64(misdated.Milliseconds()), "misdated-ms")
 					b.ReportMetric(float64(ages[len(ages)/2].Milliseconds()), "median-ms")
 					b.ReportMetric(float64(ages[len(ages)*95/100].Milliseconds()), "p95-ms")
 				})
@@ -72,7 +74,7 @@ func BenchmarkFromTheCameraToAPhone(b *testing.B) {
 	}
 }
 
-func agesOfParts(b *testing.B, feed venue.Feed, sound bool) (ages []time.Duration) {
+func agesOfParts(b *testing.B, feed venue.Feed, sound bool) (ages []time.Duration, misdated time.Duration) {
 	address := freeport.Address(b)
 	feed.Source = "rtsp://" + strings.Replace(address, "127.0.0.1", "0.0.0.0", 1)
 	r := rig.New(b, 2, func(v *venue.Venue) { v.Ladder, v.Feeds = plan.Ladder{800, 1400}, []venue.Feed{feed} })
@@ -88,7 +90,7 @@ func agesOfParts(b *testing.B, feed venue.Feed, sound bool) (ages []time.Duratio
 	})
 	time.Sleep(time.Second / 2)
 	sender := command(ctx, "ffmpeg -probesize 32 -f matroska -i - -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 60 -b:v 560k -maxrate 560k -bufsize 140k"+
-		" -c:a aac -b:a 96k -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://"+address+"/live/"+key())
+		" -c:a aac -b:a 96k -max_interleave_delta 1 -muxdelay 0 -f rtsp -rtsp_transport tcp rtsp://"+address+"/live/"+key())
 	sender.Stderr = os.Stderr
 	in, err := sender.StdinPipe()
 	rig.Must(b, err)
@@ -121,6 +123,8 @@ func agesOfParts(b *testing.B, feed venue.Feed, sound bool) (ages []time.Duratio
 			for bit, grey := range []byte(bars) {
 				first |= int(grey>>7) << bit
 			}
+			misdated = d.Dates.FilmedAt(p.Cadence.Time(p.Number())).Sub(media.InstantOf(began.Add(time.Duration(first) * watchStep)))
+			misdated -= misdated.Round(plan.SegmentTime)
 		}
 		if last := first + p.Cadence.FramesBefore(p.Index+1, watchFrames) - 1; first >= 0 {
 			ages = append(ages, (p.Done.Sub(began)-time.Duration(last)*watchStep)%plan.SegmentTime)
@@ -130,5 +134,5 @@ func agesOfParts(b *testing.B, feed venue.Feed, sound bool) (ages []time.Duratio
 		b.Fatal("no part was played")
 	}
 	slices.Sort(ages)
-	return ages
+	return ages, misdated
 }

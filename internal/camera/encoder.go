@@ -63,10 +63,18 @@ func pictureKbps(ladder plan.Ladder, rung int, c media.Cadence) plan.Kbps {
 // encoders has what each of venue.Encoders needs in order to hold back no picture, and to add no key frame of its own.
 var encoders = map[string]struct{ device, filter, options string }{
 	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
-	"libx264":    {options: "-preset PRESET -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -sc_threshold 0"},
+	"libx264":    {options: "-preset PRESET -tune zerolatency -threads:v THREADS -x264-params sliced-threads=0 -sc_threshold 0"},
 	"h264_nvenc": {options: "-preset p4 -tune ll -rc cbr -zerolatency 1 -delay 0 -no-scenecut 1 -forced-idr 1"},
 	"h264_qsv":   {filter: ",format=nv12", options: "-async_depth 1 -look_ahead 0 -idr_interval 0 -forced_idr 1"},
 	"h264_vaapi": {device: "-vaapi_device /dev/dri/renderD128", filter: ",format=nv12,hwupload", options: "-async_depth 1 -idr_interval 0"},
+}
+
+// threads is how many frames of a rung x264 works on at once. It holds all but one back, which a short delay allows for only 40 ms.
+func (t transcoder) threads() int {
+	if t.cadence != media.Usual && t.fps < 50 {
+		return 2
+	}
+	return 3
 }
 
 // encoderArgs has ffmpeg encode what a raw writes. They fix all that the headers depend on.
@@ -82,11 +90,17 @@ func (t transcoder) encoderArgs() []string {
 		video := pictureKbps(t.ladder, rung, t.cadence)
 		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/4)
 	}
-	// The muxer passes each frame on at once, since cut waits for the sound itself.
+	// The muxer waits for no track, since cut waits for the sound itself. But it holds the packets with the latest stamp, until a later one comes.
+	// For a short delay those are the sound's, which the source's own mostly stands in for.
+	var soundAhead int
+	if t.cadence != media.Usual {
+		soundAhead = soundRate / 4
+	}
+	options := strings.NewReplacer("PRESET", t.preset, "THREADS", fmt.Sprint(t.threads())).Replace(encoder.options)
 	return strings.Fields(fmt.Sprintf("%s -probesize 32 -f matroska -i "+ffmpeg.In+" -filter_complex %s%s%s"+
 		" -c:v %s %s -bf 0 -g %[7]d -keyint_min %[7]d -force_key_frames:v expr:eq(mod(n,%[7]d),0) -chroma_sample_location left"+
-		" -map 0:a -af asettb=1/%[8]d,asetpts=N -c:a aac -b:a %[9]dk"+
+		" -map 0:a -af asettb=1/%[8]d,asetpts=N+%[10]d -c:a aac -b:a %[9]dk"+
 		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 1 -max_muxing_queue_size 4096 -flush_packets 1"+
 		" -f mp4 -movflags empty_moov+default_base_moof+frag_every_frame "+ffmpeg.Out,
-		encoder.device, graph, scales, maps, name, strings.Replace(encoder.options, "PRESET", t.preset, 1), t.framesIn(plan.SegmentTime), soundRate, side.SoundKbps(t.ladder)))
+		encoder.device, graph, scales, maps, name, options, t.framesIn(plan.SegmentTime), soundRate, side.SoundKbps(t.ladder), soundAhead))
 }

@@ -47,7 +47,7 @@ func (*aired) Close() {}
 func (a *aired) Post(p ingest.Parcel) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(p.Parts) == media.Parts && p.Sent > 0 && !slices.ContainsFunc(p.Parts[media.Parts-1], func(video []byte) bool { return video == nil }) {
+	if len(p.Parts) == media.Cadence(p.Feed.Parts).Parts() && p.Sent > 0 && !slices.ContainsFunc(p.Parts[len(p.Parts)-1], func(video []byte) bool { return video == nil }) {
 		a.seqs = append(a.seqs, p)
 	}
 }
@@ -112,7 +112,8 @@ func movieAt(t *testing.T, seqs []ingest.Parcel, rung, sound int) movie {
 			for _, place := range []int{sound, rung} {
 				header, err := cmaf.ParseHeader(inits[place])
 				rig.Must(t, err)
-				_, err = header.Check(part[place], media.Usual.At(p.Seq, i), 1)
+				header.Cadence = media.Cadence(feed.Parts)
+				_, err = header.Check(part[place], header.Cadence.At(p.Seq, i), 1)
 				rig.Must(t, err)
 				moved, err := header.Move(part[place], -seqs[0].Seq)
 				rig.Must(t, err)
@@ -180,6 +181,35 @@ func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 				if slices.Contains(c.PassthroughKbps, twoRungs[rung]) {
 					m.wantPicturesOf(t, c.file, rung)
 				}
+			}
+		})
+	}
+}
+
+//suite:test takes=10s
+func TestASourcesOwnSoundGoesOutIfItFitsTheLadder(t *testing.T) {
+	soundAt := func(kbps string) string {
+		return fileOf(t, "mp4", flashes+beeps+"-f lavfi -i anoisesrc=a=0.002:r=48000 -filter_complex [1][2]amix=normalize=0 -t 12 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 60 -ac 2 -c:a aac -b:a "+kbps)
+	}
+	fits, rich, passed := soundAt("40k"), soundAt("128k"), twoRungs[:1]
+	for name, c := range map[string]struct {
+		venue.Feed
+		file, output string
+	}{
+		"by SRT":             {venue.Feed{Source: "srt://0.0.0.0:PORT1", PassthroughKbps: passed}, fits, "-f mpegts srt://127.0.0.1:PORT1?passphrase=KEY"},
+		"by RTMP":            {venue.Feed{Source: "rtmp://0.0.0.0:PORT1", PassthroughKbps: passed, LiveDelaySeconds: 0.3}, fits, "-f flv rtmp://127.0.0.1:PORT1/live/KEY"},
+		"beside transcoding": {venue.Feed{Source: "rtsp://0.0.0.0:PORT1", LiveDelaySeconds: 0.3}, fits, "-f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT1/KEY"},
+		"too rich":           {venue.Feed{Source: "rtmp://0.0.0.0:PORT1", PassthroughKbps: passed, LiveDelaySeconds: 0.4}, rich, "-f flv rtmp://127.0.0.1:PORT1/live/KEY"},
+		"rich, transcoded":   {venue.Feed{Source: "rtmp://0.0.0.0:PORT1", LiveDelaySeconds: 0.3}, rich, "-f flv rtmp://127.0.0.1:PORT1/live/KEY"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			seqs := air(t, c.Feed, "-re -i "+c.file+" -c copy "+c.output, hasSound)
+			m := movieAt(t, seqs, 0, len(seqs[0].Parts[0])-1)
+			m.wantInStep(t, 4, 0)
+			const frames = " -map 0:a -c copy -f data -"
+			if got := ff(t, m, "-i -"+frames); len(got) < 10_000 || bytes.Contains(ff(t, nil, "-i "+c.file+frames), got) != (c.file == fits) {
+				t.Errorf("the %d bytes of sound are the source's: %v", len(got), c.file != fits)
 			}
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/side"
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
@@ -26,7 +27,11 @@ type sides struct {
 	meter  *meter
 	log    *slog.Logger
 	// sounds has the last of those that are listed. A transcoder makes the first itself, beside its pictures.
-	sounds   []*sound
+	sounds []*sound
+	// own, unless it is nil, is that first sound as the source has coded it, and mute says that it has none. Neither need wait for the transcoder's.
+	own      *sound
+	mute     atomic.Bool
+	arrived  func() // is called after each frame of sound
 	captions side.Captions
 	language string // of those
 	// captioned says that the take has their track. A source that begins to send them begins a new take, at its next segment.
@@ -49,6 +54,9 @@ type sound struct {
 func (st *station) startSides(ctx context.Context, running *sync.WaitGroup, skipped int, encoded func()) *sides {
 	s := &sides{listed: st.feed.AllSounds(), kbps: side.SoundKbps(st.ladder), language: st.feed.Captions, captioned: st.feed.Captions != "", meter: st.meter, log: st.log}
 	s.period.Store(int64(plan.SegmentTime))
+	if s.arrived = encoded; skipped > 0 && st.feed.Cadence() != media.Usual {
+		s.own = &sound{choice: decode.Choice{Channels: s.listed[0].Channels}}
+	}
 	for i, listed := range s.listed[skipped:] {
 		one := &sound{number: skipped + i, choice: decode.Choice{Track: listed.Track, Channels: listed.Channels}, decoded: make(chan decode.Frame, decode.QueuedFrames)}
 		s.sounds = append(s.sounds, one)
@@ -88,10 +96,35 @@ func (s *sides) connect(d *decode.Decoder, live bool) {
 			decoder = decode.New(decode.Size{}, live, s.log)
 			d.Others = append(d.Others, decoder)
 		}
-		decoder.Choice, decoder.Sound = one.choice, one.decoded
+		decoder.Choice, decoder.Sound, decoder.AAC = one.choice, one.decoded, s.passTo(one)
 		one.Expect()
 	}
+	if s.own != nil {
+		pass := s.passTo(s.own)
+		d.AAC = func(f tracks.AAC) {
+			if d.Live() { // a recording is read far ahead of its pictures
+				pass(f)
+			}
+		}
+		s.own.Expect()
+	}
 }
+
+// passTo hands on a sound's coded frames, unless it must be mixed or resampled.
+func (s *sides) passTo(one *sound) func(tracks.AAC) {
+	return func(f tracks.AAC) {
+		if len(one.choice.Channels) == 0 && s.period.Load() == int64(plan.SegmentTime) {
+			one.Pass(f, s.kbps)
+			s.arrived()
+		}
+	}
+}
+
+// passesOwn tells whether a transcoder's first sound is to be the source's own.
+func (s *sides) passesOwn() bool { return s != nil && s.own != nil && s.own.Passing() }
+
+// needsNone tells whether a transcoder need not wait for its first sound, since that is silence.
+func (s *sides) needsNone() bool { return s != nil && s.own != nil && s.mute.Load() }
 
 func (s *sides) awaits(at media.Place, stamp time.Duration) bool {
 	return slices.ContainsFunc(s.sounds, func(one *sound) bool { return one.Awaited(at, stamp) })

@@ -331,6 +331,9 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.timeline.Stated = f.spans[0].slide
 	}
 	f.timeline.Mute, f.timeline.SoundTrails = picture.Mute, picture.SoundTrails
+	if f.sides != nil {
+		f.sides.mute.Store(picture.Mute)
+	}
 	if f.decoder.EachField || f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
 		f.offset = picture.Stamp - f.timeline.Newest()

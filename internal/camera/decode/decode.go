@@ -91,8 +91,9 @@ type Decoder struct {
 	Mute bool
 	// Others may be too. Each decodes one more sound of this source, by its own Choice and onto its own channel.
 	Others []*Decoder
-	// Captions may be too. It is that of a tracks.Splitter.
+	// Captions and AAC may be too. They are those of a tracks.Splitter.
 	Captions func(stamp time.Duration, data []byte)
+	AAC      func(tracks.AAC)
 	// Received may be replaced before the first use. It hears how many bytes of coded pictures have come.
 	Received func(bytes int)
 	// Facts may be replaced before the first use.

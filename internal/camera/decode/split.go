@@ -14,7 +14,7 @@ import (
 
 // splitter hands the tracks of a stream of MPEG-TS or FLV to this Decoder.
 func (d *Decoder) splitter(ctx context.Context, stream io.Reader) tracks.Splitter {
-	s := tracks.Splitter{Sound: d.Choice.Track, Open: d.opener(ctx), Captions: d.Captions, SoundAlone: d.SoundAlone, Pictured: func() { d.pictured.Store(true) }}
+	s := tracks.Splitter{Sound: d.Choice.Track, Open: d.opener(ctx), Captions: d.Captions, AAC: d.AAC, SoundAlone: d.SoundAlone, Pictured: func() { d.pictured.Store(true) }}
 	if d.Live() {
 		s.Live, s.Read, s.Mark = true, d.Facts.Receipts.of(stream), d.Facts.Marks.Add
 	} else {
@@ -35,7 +35,7 @@ func (d *Decoder) splitter(ctx context.Context, stream io.Reader) tracks.Splitte
 // soundSplitter is that of one of the Others.
 func (d *Decoder) soundSplitter(ctx context.Context) tracks.Splitter {
 	open := d.opener(ctx)
-	return tracks.Splitter{Sound: d.Choice.Track, Open: func(t tracks.Track) (io.WriteCloser, error) {
+	return tracks.Splitter{Sound: d.Choice.Track, AAC: d.AAC, Open: func(t tracks.Track) (io.WriteCloser, error) {
 		if t.Kind == tracks.Picture {
 			return Skip(t)
 		}

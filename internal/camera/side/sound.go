@@ -72,6 +72,10 @@ type Sound struct {
 	heard   time.Time // when the last came, or its source connected
 	marks   []mark    // of the samples that are in the encoder
 	running bool      // the last frame that was asked for was there
+	// passed is when the source's own frames last came. excess is their bytes beyond the allowance, and tooRich says that this once had to end them.
+	passed  time.Time
+	excess  int
+	tooRich bool
 }
 
 type stamped struct {
@@ -110,6 +114,9 @@ func (s *Sound) Encode(ctx context.Context, kbps plan.Kbps, speed float64, next 
 			some, more := next(ctx)
 			if !more {
 				return
+			}
+			if s.Passing() {
+				continue
 			}
 			s.update(func() { s.marks = append(s.marks, mark{written, some.Stamp}) })
 			written += len(some.Bytes) / timeline.SampleBytes
@@ -150,11 +157,38 @@ func (s *Sound) add(sample int, bytes []byte) {
 		s.marks = s.marks[1:]
 	}
 	stamp := s.marks[0].stamp + time.Duration(sample-s.marks[0].sample)*time.Second/rate
-	s.frames, s.heard = append(s.frames[max(0, len(s.frames)+1-maxFrames):], stamped{stamp, bytes}), time.Now()
+	if !s.passing() {
+		s.keep(stamped{stamp, bytes})
+	}
 }
 
+func (s *Sound) keep(f stamped) {
+	s.frames, s.heard = append(s.frames[max(0, len(s.frames)+1-maxFrames):], f), time.Now()
+}
+
+// Pass takes a frame as the source has coded it. While those come, none is encoded, which saves 0.1 s and a generation.
+// They may have a third more than a rate, so that the usual 128 kbit/s do for the standard ladder.
+func (s *Sound) Pass(f tracks.AAC, kbps plan.Kbps) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	most := kbps * 4 / 3
+	s.excess = max(0, s.excess+len(f.Bytes)-most.Bytes(frameTime))
+	if s.tooRich = s.tooRich || s.excess > most.Bytes(time.Second/2); !s.tooRich {
+		s.keep(stamped{f.Stamp, f.Bytes})
+		s.passed = s.heard
+	}
+}
+
+// Passing tells whether its frames are the source's own.
+func (s *Sound) Passing() (passing bool) {
+	s.update(func() { passing = s.passing() })
+	return passing
+}
+
+func (s *Sound) passing() bool { return !s.tooRich && time.Since(s.passed) < Patience }
+
 // Expect says that a source has connected, whose first sound is worth waiting for.
-func (s *Sound) Expect() { s.update(func() { s.heard = time.Now() }) }
+func (s *Sound) Expect() { s.update(func() { s.heard, s.excess, s.tooRich = time.Now(), 0, false }) }
 
 // Silence is for how long none has come.
 func (s *Sound) Silence() (d time.Duration) {

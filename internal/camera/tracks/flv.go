@@ -87,6 +87,9 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 				return err
 			}
 		}
+		if kind == Sound {
+			out.soundTag(stamp, parameters[kind], body)
+		}
 		out.unused[kind] = hasParameters(kind, body) && (anew || out.unused[kind])
 		if _, err := out.tracks[kind].Write(tag); err != nil { // whole, since a new reader can join only at a tag
 			return err

@@ -102,10 +102,10 @@ func readPacket(in *bufio.Reader, p packet) error {
 // transport follows one stream of MPEG-TS.
 type transport struct {
 	*outputs
-	tables   tables
-	playing  [kinds]stream
-	joins    joinWatch
-	pictures assembler
+	tables           tables
+	playing          [kinds]stream
+	joins            joinWatch
+	pictures, sounds assembler
 	// whole, unless nil, describes pictures that are handed on as packets.
 	whole *Described
 	// held has the packets of the picture that is being gathered. If they are not to be whole, it has them only up to the first slice, which
@@ -121,7 +121,7 @@ const maxHeadBytes = 64 * packetBytes
 
 func splitTS(in *bufio.Reader, out *outputs) (err error) {
 	t := &transport{outputs: out, joins: joinWatch{counts: map[uint16]byte{}}}
-	t.pictures.give = t.gathered
+	t.pictures.give, t.sounds.give = t.gathered, t.gatheredAAC
 	for p := make(packet, packetBytes); err == nil; {
 		if err := readPacket(in, p); err != nil {
 			if errors.Is(err, io.EOF) && out.Ended != nil || t.whole != nil { // a live stream may have been cut off anywhere, which a decoder conceals
@@ -133,6 +133,8 @@ func splitTS(in *bufio.Reader, out *outputs) (err error) {
 			in = t.tables.measure(in)
 			err = t.choose()
 		}
+		sound, _ := t.sounds.take(p) // gatheredAAC never fails
+		_ = t.sounds.settle(sound)
 		gathering, failure := t.pictures.take(p)
 		if err = cmp.Or(err, failure); err == nil {
 			err = cmp.Or(t.route(p), t.pictures.settle(gathering))
@@ -169,6 +171,7 @@ func (t *transport) choose() error {
 	if t.playing = chosen; t.whole == nil {
 		t.pictures.list(t.passed()...)
 	}
+	t.listAAC()
 	return err
 }
 

@@ -51,6 +51,9 @@ func (r *Receiver) Take(p Packet) error {
 	}
 	switch {
 	case !p.Track.IsPicture() && p.Track.Number == max(1, r.out.Sound):
+		if p.Track.Name == "AAC" {
+			r.out.aac(p.Stamp, p.Track.Private, p.Bytes)
+		}
 		return r.out.packet(Sound, p)
 	case !p.Track.IsPicture() || p.Track.Number != 1:
 		return nil

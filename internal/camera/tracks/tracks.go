@@ -86,6 +86,8 @@ type Splitter struct {
 	Captions func(stamp time.Duration, data []byte)
 	// Coded gets every picture of every track of H.264, and may keep it.
 	Coded func(Coded)
+	// AAC gets each frame of the wanted sound that is such, and may keep it.
+	AAC func(AAC)
 }
 
 // Split reads a stream to its end, and closes every track that it has opened. If the stream ends within a packet, the error is
