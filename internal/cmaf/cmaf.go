@@ -72,19 +72,6 @@ func ParseHeader(init []byte) (*Header, error) {
 	return h, nil
 }
 
-// HeaderOf reads the init segment of one of a take's tracks. It is nil for opaque bytes, and for captions.
-func HeaderOf(d media.Description, t media.Track) (*Header, error) {
-	init := media.OfTrack(d.Renditions, t).Init
-	if len(init) == 0 {
-		return nil, nil
-	}
-	h, err := ParseHeader(init)
-	if err == nil {
-		h.Cadence = d.Cadence
-	}
-	return h, err
-}
-
 // HasPicture is false for sound alone.
 func (h *Header) HasPicture() bool { return h.video != 0 }
 
