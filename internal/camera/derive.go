@@ -16,18 +16,20 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/matroska"
 	"github.com/kestrel-fabric/kestrel/internal/camera/passthrough"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // deriver encodes the lowest rung for an encoder that sends none, with the stamps and key frames of a picture that it does send.
 type deriver struct {
-	ladder plan.Ladder
-	kbps   plan.Kbps // of the picture
-	log    *slog.Logger
-	give   func(passthrough.Frame)
-	frames chan derived
-	behind bool // a frame has found no room, so the rest wait for a key frame
+	ladder  plan.Ladder
+	kbps    plan.Kbps // of the picture
+	cadence media.Cadence
+	log     *slog.Logger
+	give    func(passthrough.Frame)
+	frames  chan derived
+	behind  bool // a frame has found no room, so the rest wait for a key frame
 }
 
 type derived struct {
@@ -70,12 +72,24 @@ func (d *deriver) next(ctx context.Context, idle <-chan time.Time) (_ derived, o
 	return derived{}, false
 }
 
+// thinned gives the filter and the option of x264 that bring a fast picture down to 25 or 30 frames a second. That halves the encoding, and
+// each frame gets twice the bits. Parts that are too short to have two of those keep every frame.
+func (d *deriver) thinned(step time.Duration) (filter, option string) {
+	const fast, leastStep = time.Second / 48, 30 * time.Millisecond
+	if step <= 0 || step > fast+time.Millisecond || d.cadence.PartTime() < 4*fast {
+		return "", ""
+	}
+	kept := (leastStep + step - 1) / step * step
+	return fmt.Sprintf("select='key+gte(t-prev_selected_t,%g)',", leastStep.Seconds()), fmt.Sprintf(":fps=%.3f", 1/kept.Seconds())
+}
+
 // encode runs one ffmpeg from a key frame until the frames stop, or one does not follow on. It returns that one.
 func (d *deriver) encode(ctx context.Context, f derived) (next derived, err error) {
 	size, kbps := sizeAt(d.ladder[0]), d.kbps
+	thinning, rate := d.thinned(f.step)
 	p, err := ffmpeg.Start(ctx, strings.Fields(fmt.Sprintf("-copyts -probesize 32 -thread_type slice -f matroska -i %s"+
-		" -vf scale=%d:%d:force_original_aspect_ratio=decrease:force_divisible_by=2:flags=bilinear %s passthrough -enc_time_base 1/1000"+
-		" -c:v libx264 -preset veryfast -tune zerolatency -threads 1 -force_key_frames source -forced-idr 1 -x264-params keyint=infinite:scenecut=0"+
+		" -filter_threads 1 -vf "+thinning+"scale=%d:%d:force_original_aspect_ratio=decrease:force_divisible_by=2:flags=bilinear %s passthrough -enc_time_base 1/1000"+
+		" -c:v libx264 -preset superfast -tune zerolatency -threads 1 -force_key_frames source -forced-idr 1 -x264-params keyint=infinite:scenecut=0"+rate+
 		" -b:v %[5]dk -maxrate %[5]dk -bufsize %dk -flush_packets 1 -f flv %s",
 		ffmpeg.In, size.width, size.height, ffmpeg.FrameRateOption(), kbps, kbps/4, ffmpeg.Out)), nil)
 	if err != nil {

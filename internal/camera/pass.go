@@ -37,7 +37,7 @@ func (st *station) passThrough(ctx context.Context, takes []take) {
 	const queuedEvents = 1024
 	p := &passer{station: st, events: make(chan func(*passthrough.Cutter), queuedEvents), warned: map[string]*rate.Sometimes{}}
 	p.sides = st.startSides(ctx, &running, 0, func() { p.post(ctx, func(*passthrough.Cutter) {}) })
-	p.deriver = deriver{ladder: st.ladder, kbps: pictureKbps(st.ladder, 0, st.feed.Cadence()), frames: make(chan derived, queuedEvents), log: st.log, give: func(f passthrough.Frame) { p.post(ctx, func(c *passthrough.Cutter) { c.Add(f) }) }}
+	p.deriver = deriver{ladder: st.ladder, cadence: st.feed.Cadence(), kbps: pictureKbps(st.ladder, 0, st.feed.Cadence()), frames: make(chan derived, queuedEvents), log: st.log, give: func(f passthrough.Frame) { p.post(ctx, func(c *passthrough.Cutter) { c.Add(f) }) }}
 	running.Go(func() { p.deriver.run(ctx) })
 	for stream, take := range takes {
 		s := &passedStream{passer: p, number: stream}
