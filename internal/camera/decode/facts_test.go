@@ -16,7 +16,7 @@ func TestWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
 		lag     time.Duration
 		doubted bool
 	}{
-		"2 -f mpegts": {0, true}, "2 -flags +ildct -f flv": {slow, true}, "2 -f matroska": {2 * slow, true}, "30 -flags +ildct -f mpegts": {0, false},
+		"2 -f mpegts": {0, true}, "2 -flags +ildct -f flv": {slow, true}, "2 -f matroska": {slow, true}, "30 -flags +ildct -f mpegts": {0, false},
 	} {
 		if f := factsOf(t, args); (f.Lag(time.Second, frame)-time.Second-want.lag).Abs() > time.Millisecond || f.InDoubt() != want.doubted {
 			t.Errorf("at %s it lags by %v, and is doubted: %v", args, f.Lag(0, frame), f.InDoubt())

@@ -2,9 +2,12 @@ package decode
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +23,7 @@ func TestALivePictureIsDecodedBeforeTheNextComes(t *testing.T) {
 	const x264, x265 = "libx264 -tune zerolatency", "libx265 -tune zerolatency -x265-params log-level=none:pools=1"
 	for args, held := range map[string]int{
 		x264 + " -f mpegts": 0, x265 + " -f mpegts": 0, x264 + " -f flv": 0, x264 + " -flags +ildct -f mpegts": 1, x264 + " -flags +ildct -f flv": 1,
-		"mpeg2video -flags +low_delay -f mpegts": 3,
+		"mpeg2video -flags +low_delay -f mpegts": 1, "mpeg4 -f mpegts": 3,
 	} {
 		t.Run(args, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +52,45 @@ func TestALivePictureIsDecodedBeforeTheNextComes(t *testing.T) {
 			}
 			if counted := d.Facts.held.Load(); counted != int64(held) {
 				t.Errorf("capture times allow for %d", counted)
+			}
+		})
+	}
+}
+
+// A recording's packets go to ffmpeg as they are, so that shows what a live stream's whole pictures must come out as.
+func TestWholePicturesDecodeAsTheirPacketsDo(t *testing.T) {
+	const x264, x265 = "-c:v libx264 -g 20 ", "-c:v libx265 -x265-params log-level=none:pools=1:keyint=20 "
+	made := func(args string) []byte {
+		stream, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=320x180:r=30:d=2 "+args+" -f mpegts -")...).Output()
+		rig.Must(t, err)
+		return stream
+	}
+	plain := made(x264)
+	third := len(plain) / 188 / 3 * 188
+	for name, stream := range map[string][]byte{
+		"B-frames": plain, "HEVC with open GOPs": made(x265), "MPEG-2": made("-c:v mpeg2video -bf 2 -flags +ildct"), "interlaced": made(x264 + "-flags +ildct"),
+		"slices, at a constant rate": made(x264 + "-slices 4 -b:v 900k -maxrate 900k -bufsize 400k -x264-params nal-hrd=cbr -muxrate 2M"),
+		"intra refresh":              made(x264 + "-tune zerolatency -intra-refresh 1"),
+		"a wrap":                     made(x264 + "-output_ts_offset 47719.5"),
+		"a jump back":                slices.Concat(made(x264+"-output_ts_offset 100"), plain),
+		"progressive, then not":      slices.Concat(plain, made(x264+"-flags +ildct -output_ts_offset 2")),
+		"joined midway":              plain[third/3/188*188:],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var seen [2][]string
+			for i, live := range []bool{false, true} {
+				d := New(Size{320, 180}, live, slog.Default())
+				d.Pictures = make(chan Frame, 200)
+				rig.Must(t, d.Stream(t.Context(), bytes.NewReader(stream)))
+				for close(d.Pictures); len(d.Pictures) > 0; {
+					if f := <-d.Pictures; !f.EndsPiece {
+						seen[i] = append(seen[i], fmt.Sprint(f.Stamp.Round(time.Millisecond), crc32.ChecksumIEEE(f.Bytes), f.Format))
+					}
+				}
+			}
+			if len(seen[0]) < 20 || !slices.Equal(seen[0], seen[1]) {
+				t.Errorf("got %d pictures for %d:\n%v\n%v", len(seen[1]), len(seen[0]), seen[1], seen[0])
 			}
 		})
 	}

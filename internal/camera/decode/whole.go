@@ -45,7 +45,7 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Rea
 		})
 	}
 	url := input[len(input)-1]
-	o := cmp.Or(d.openings[url], &opening{url: url})
+	o := cmp.Or(d.openings[url], &opening{url: url, treatment: treatment{prompt: d.Live()}})
 	for d.openings[url], o.passed = o, 0; ; {
 		var a *attempt
 		err := d.probing(func(probe []string) error {
@@ -88,12 +88,12 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !a.mute {
 		track = fmt.Sprintf("-map 0:%s? %s", a.Rendition.sound(a.Choice), track)
 	}
-	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined, false))
+	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined, a.prompt))
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
 	if a.pictured.Store(!a.alone); a.alone {
-		output = a.Choice.soundArgs(track, a.joined, false)
+		output = a.Choice.soundArgs(track, a.joined, a.prompt)
 	}
 	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, input) })
 	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))

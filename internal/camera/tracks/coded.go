@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 const (
@@ -128,12 +127,15 @@ func unitsIn(picture []byte) (units [][]byte) {
 	return units
 }
 
-// isOnePicture tells whether some bytes of H.264 or HEVC begin with a unit, and have at most one slice that begins a picture.
+// isOnePicture tells whether some bytes begin with a unit, and have at most one that begins a picture.
 func isOnePicture(codec astits.StreamType, coded []byte) bool {
 	firsts := 0
 	for unit := range startCodeUnits(coded) {
-		if len(unit) > 2 && (codec == astits.StreamTypeH264Video && unit[0]&0x1b == 1 && unit[1] >= 0x80 ||
-			codec == astits.StreamTypeH265Video && unit[0]>>1 < byte(h265.NALUType_VPS_NUT) && unit[2] >= 0x80) {
+		var said preamble
+		if len(unit) > 2 && unit[0] < firstStreamID {
+			unitReaders[codec](unit, &said)
+		}
+		if said.first {
 			firsts++
 		}
 	}

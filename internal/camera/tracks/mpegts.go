@@ -113,8 +113,10 @@ type transport struct {
 	held, head []byte
 }
 
-// wholeCodecs can be handed on so.
-var wholeCodecs = map[astits.StreamType]string{astits.StreamTypeH264Video: matroska.H264, astits.StreamTypeH265Video: matroska.HEVC}
+// watchedCodecs can be handed on so.
+var watchedCodecs = map[astits.StreamType]string{
+	astits.StreamTypeH264Video: matroska.H264, astits.StreamTypeH265Video: matroska.HEVC, astits.StreamTypeMPEG2Video: matroska.MPEG2,
+}
 
 // maxHeadBytes is more than the parameter sets and messages that come before a picture's first slice.
 const maxHeadBytes = 64 * packetBytes
@@ -154,11 +156,8 @@ func (t *transport) choose() error {
 		if t.whole != nil {
 			err = t.pictures.flush()
 		}
-		t.whole, t.watch, t.held, t.head = nil, nil, nil, nil
-		if unitReaders[picture.StreamType] != nil {
-			t.watch = &Watch{codec: picture.StreamType}
-		}
-		if codec := wholeCodecs[picture.StreamType]; codec != "" && t.Live && t.Coded == nil {
+		codec := watchedCodecs[picture.StreamType]
+		if t.whole, t.watch, t.held, t.head = nil, WatchOf(codec), nil, nil; codec != "" && t.Live && t.Coded == nil {
 			t.whole, err = &Described{Track: matroska.Track{Codec: codec}, Name: picture.codec}, cmp.Or(err, t.end(Picture))
 			t.pictures.list(picture.ElementaryPID)
 		} else if err == nil {

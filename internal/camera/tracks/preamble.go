@@ -52,6 +52,7 @@ type preamble struct {
 	opens       bool  // it has one, so a decoder can begin
 	transfer    uint8 // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
 	sliced, key bool
+	first       bool          // that slice begins the picture
 	vui         *h264.SPS_VUI // of that SPS, if it is H.264's
 	messages    []seiMessage
 }
@@ -70,7 +71,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		} else if unit[0] == extension && len(unit) > 4 && unit[1]&0xf1 == displayWithColours {
 			p.sps = &look{Colours: Colours{false, unit[2], unit[3], unit[4]}}
 		}
-		p.sliced = unit[0] == picture
+		p.sliced, p.first = unit[0] == picture, unit[0] == picture
 	},
 	astits.StreamTypeH264Video: func(unit []byte, p *preamble) {
 		kind := h264.NALUType(unit[0] & 0x1f)
@@ -82,6 +83,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		}
 		p.opens = p.opens || kind == h264.NALUTypeSPS
 		p.sliced, p.key = h264.NALUTypeNonIDR <= kind && kind <= h264.NALUTypeIDR, kind == h264.NALUTypeIDR
+		p.first = p.sliced && len(unit) > 1 && unit[1] >= 0x80
 	},
 	astits.StreamTypeH265Video: func(unit []byte, p *preamble) {
 		kind := h265.NALUType(unit[0] >> 1)
@@ -93,6 +95,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		}
 		p.opens = p.opens || kind == h265.NALUType_SPS_NUT
 		p.sliced, p.key = kind < h265.NALUType_VPS_NUT, kind == h265.NALUType_IDR_W_RADL || kind == h265.NALUType_IDR_N_LP
+		p.first = p.sliced && len(unit) > 2 && unit[2] >= 0x80
 	},
 }
 

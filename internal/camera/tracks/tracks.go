@@ -74,7 +74,7 @@ type Splitter struct {
 	// SoundAlone takes the sound of MPEG-TS that lists nothing which could be a picture. Pictured is called whenever that lists one.
 	SoundAlone bool
 	Pictured   func()
-	// Live has the pictures of H.264 and HEVC in MPEG-TS handed on whole, as packets are. ffmpeg would hold two more back to find their ends.
+	// Live has the pictures of H.264, HEVC and MPEG-2 in MPEG-TS handed on whole, as packets are. ffmpeg would hold two more back to find their ends.
 	Live bool
 	// Ended is for a recording, which may have been joined from pieces. Between any two it is called for the sound and then for the
 	// pictures, as soon as that kind's last track is closed.
