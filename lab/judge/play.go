@@ -71,7 +71,7 @@ func (v *Verdict) checkSegment(w *viewing, g *segment) {
 	v.require(g.playedAt(0)-g.Requested <= requestS+w.waitedBy(g.playedAt(0)), fairPlay, "a segment is asked for at most 10 s before it plays", say)
 
 	last := w.last()
-	v.require(g.SkipMs == 0 || g.SkipMs > 0 && w.Seek && last == nil, fairPlay, "only a seek starts within a segment", say)
+	v.require(g.SkipMs == 0 || g.SkipMs > 0 && (w.Seek || w.Feed.Kind == scenario.Live) && last == nil, fairPlay, "only a seek or a live tap starts within a segment", say)
 	if w.Feed.Kind == scenario.Replay {
 		inOrder := last == nil && (g.Seq == 0 || w.Seek) || last != nil && last.finished() && g.Seq == last.Seq+1
 		v.require(inOrder, fairPlay, "a replay plays in order", say)

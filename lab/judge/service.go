@@ -85,7 +85,7 @@ func (v *Verdict) measureFlow() {
 		settledS += max(0, w.EndS-w.TapS-settleS)
 		for i, g := range w.segments {
 			if w.Feed.Kind == scenario.Live && !w.Rewound {
-				delays = append(delays, g.playedAt(0)-v.filmed(g.feedSeq()))
+				delays = append(delays, g.playedAt(0)-v.filmed(g.feedSeq())-g.SkipMs/1000)
 			}
 			if i > 0 && g.Rung != w.segments[i-1].Rung && g.playedAt(0) > w.TapS+settleS {
 				switches++

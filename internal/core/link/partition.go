@@ -91,6 +91,10 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 	told := l.cameras
 	l.cameras, l.missesOrigin = &proto.Cameras{Takes: l.Store.Cameras()}, l.missesAnOrigin(now)
+	for i, camera := range l.cameras.Takes {
+		feed := l.Store.Feed(camera.Feed)
+		l.cameras.Takes[i].KeyAt = (feed.FilmedAt(0) + feed.DelayOr(l.settings.LiveDelay)) % plan.SegmentTime
+	}
 	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
 	_, deaf := l.Store.MissesOrigins()
 	if l.admission.ReviewPasses(now, admission.Partition{MissesOrigin: l.missesOrigin, Deaf: deaf, Stopped: l.cameras.CutOff != nil, Unknown: l.reviewUnknown()}) {
@@ -113,7 +117,7 @@ func (l *Link) reviewCameras(now time.Duration) {
 
 func (p *Path) tellCameras(now time.Duration) {
 	if l := p.link; l.cameras != nil && p.sched.IsPhone() {
-		m := &proto.Cameras{Takes: l.cameras.Takes, CutOff: p.cutOff(now)}
+		m := &proto.Cameras{Takes: l.cameras.Takes, CutOff: p.cutOff(now), ZeroAt: (p.clock.OnPeer(now) - now) % plan.SegmentTime}
 		p.told.cutOff, p.told.unknown = m.CutOff != nil, p.viewer.unknown
 		p.say(now, m)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/fetch"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -59,12 +60,12 @@ func (v *viewing) doubts(c *clock.Clock) bool { return v.takes.Doubts(c, v.progr
 
 // follow keeps the viewing on its feed.
 func (p *Phone) follow(c *clock.Clock) {
-	p.aim.Venue = cmp.Or(p.paths.LiveDelay(), p.aim.Venue)
+	p.aim.Delay = max(cmp.Or(p.paths.LiveDelay(), p.aim.Delay), proto.LeastDelay(p.viewing.Feed.Cadence))
 	v := &p.viewing
 	v.takes.Review(c.Now)
 	v.doubted = v.doubts(c) || v.doubted && v.superseded()
 	take := v.Feed.Take
-	if v.move(c, p.paths, p.aim.At(c.Now)) {
+	if v.move(c, p.paths, &p.aim) {
 		p.paths.Outdate()
 	}
 	if v.Feed.Take == take {
@@ -80,7 +81,7 @@ func (p *Phone) follow(c *clock.Clock) {
 }
 
 // move tells whether the viewing has had to.
-func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
+func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim *playout.Aim) bool {
 	v.Describe(v.takes.Describe(c.Now, v.Feed, ps))
 	stale := slices.IndexFunc(v.Segments, func(s *fetch.Segment) bool {
 		at := v.Start(slices.Index(v.Segments, s))
@@ -152,17 +153,22 @@ func (v *viewing) informed(c *clock.Clock, ps *paths.Set) bool {
 	return ps.Answered() || c.Reached(v.Due+leaveAfter)
 }
 
-// liveStart is the seq at which a tap would start, if it came when the player has played all that it has.
-func (v *viewing) liveStart(now, aim time.Duration) int {
-	return v.Feed.StartAt(now, max(0, aim-max(0, v.Due-now)))
+// liveStart is the seq that is due on the screens when the player has played all that it has. Only a viewing that has shown nothing
+// can land within it. Any other starts at its key frame, and so needs no extra.
+func (v *viewing) liveStart(now time.Duration, aim *playout.Aim) int {
+	delay := aim.At(now)
+	if v.Started {
+		delay = aim.Delay
+	}
+	return v.Feed.StartAt(now, max(0, delay-max(0, v.Due-now)))
 }
 
 // belongsAt is the seq that a viewing of a camera should be playing. One that was rewound stays where it is, unless that is not
 // yet filmed, or the origins no longer have it. A live seek is held to its point until that is on the screen, or 8 s behind a tap's start.
-func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Statement, aim time.Duration) int {
+func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Statement, aim *playout.Aim) int {
 	seq, live := v.Seq(), v.liveStart(c.Now, aim)
 	stays := v.Rewound || v.Cued && !v.Started && live <= seq+proto.MaxWishes
-	stalled, lag := c.Reached(v.Due), v.Feed.Time(v.Feed.At(stated.Front, 0)-v.Next)+max(0, v.Due-c.Now)-aim
+	stalled, lag := c.Reached(v.Due), v.Feed.Time(v.Feed.At(stated.Front, 0)-v.Next)+max(0, v.Due-c.Now)-aim.At(c.Now)
 	if v.Started && !v.Rewound && lag <= 0 { // a live seek has caught up, and is now like a tap
 		v.Cued = false
 	}

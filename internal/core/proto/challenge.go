@@ -29,6 +29,8 @@ func init() {
 type Cameras struct {
 	Takes  []Camera
 	CutOff *CutOff // or nil
+	// ZeroAt is when the clock of the KeyAts read zero.
+	ZeroAt time.Duration
 }
 
 // CutOff has the cameras that have stopped at an edge which misses an origin, so that another edge may still get them.
@@ -44,6 +46,8 @@ func (c *CutOff) Has(feed string) bool { return c != nil && (c.All || slices.Con
 type Camera struct {
 	media.ID
 	Front int
+	// KeyAt is a time at which one of its key frames is due on the screens. By it a tap knows how many bytes it will need at once.
+	KeyAt time.Duration
 }
 
 func (*Cameras) kind() byte { return 27 }
@@ -52,7 +56,9 @@ func (m *Cameras) code(c *coder) {
 		text(c, &camera.Feed, maxNameBytes)
 		take(c, &camera.Take)
 		count(c, &camera.Front)
+		millis(c, &camera.KeyAt)
 	})
+	millis(c, &m.ZeroAt)
 	trailing(c, &m.CutOff, func(c *coder, cut *CutOff) {
 		flag(c, &cut.All)
 		list(c, &cut.Feeds, maxCameras, func(c *coder, feed *string) { text(c, feed, maxNameBytes) })

@@ -143,7 +143,7 @@ func (f *fan) played(now time.Time, eveningOver bool) (lines []record.Segment) {
 			break
 		}
 		f.wasted += s.wasted()
-		if n > 0 {
+		if n > 0 && s.parts[n-1].skip < s.first.Cadence.PartTime() {
 			line := s.line(n, f.crowd.records.Seconds, f.crowd.Links)
 			line.Viewer, line.Watch, line.Wasted, f.wasted = plan.ViewerID(f.ID), v.event, f.wasted, 0
 			lines = append(lines, line)

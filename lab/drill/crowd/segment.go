@@ -23,12 +23,12 @@ type segment struct {
 	kept  []kept
 	// afresh hashes the bytes once more, if it is not nil. The viewer's own hash would not show a fault in its checks.
 	afresh hash.Hash
-	skip   time.Duration
 	broken bool // some part did not start where the last one ended
 }
 
 type part struct {
 	done, plays time.Time
+	skip        time.Duration
 	digest      media.Digest // of the segment up to its end
 	wasted      int
 }
@@ -67,8 +67,7 @@ func (s *segment) add(p *viewer.Part) {
 	} else if s.broken {
 		digest = media.Digest{}
 	}
-	s.skip += p.Skip
-	s.parts = append(s.parts, part{p.Done, p.Plays, digest, p.Wasted})
+	s.parts = append(s.parts, part{p.Done, p.Plays, p.Skip, digest, p.Wasted})
 }
 
 // lastCrossed names the link of all of the last part.
@@ -99,10 +98,11 @@ func (s *segment) line(n int, seconds func(time.Time) float64, links []venue.Lin
 	line := record.Segment{
 		Feed: first.Ref.Feed, Seq: first.Ref.Seq, Rung: first.Ref.Rung, SHA256: hex.EncodeToString(s.parts[n-1].digest[:]),
 		Requested: seconds(first.Requested), Epoch: first.Plan.Epoch, Slot: first.Plan.Slot, GrantedRung: first.GrantedRung,
-		Links: map[string]int{}, SkipMs: float64(s.skip) / float64(time.Millisecond),
+		Links: map[string]int{},
 	}
 	for _, p := range s.parts[:n] {
 		line.AddPart(seconds(p.done), seconds(p.plays))
+		line.Skipped(p.skip, first.Cadence.PartTime())
 	}
 	for _, k := range s.kept {
 		if k.part < n && k.bytes > 0 {

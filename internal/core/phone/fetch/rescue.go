@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -41,6 +42,9 @@ func (b *Buffer) debtOf(now time.Duration, a *paths.Path) debt {
 		if alone := p.owed[a.Slot] &^ p.owedExcept(a.Slot); alone != 0 {
 			reach, plays := b.paths.Reach(), b.Plays(now, at)
 			since := max(p.dealt, min(b.Feed.FilmedAt(at+1), b.Due+b.Feed.Time(at-b.Next)))
+			if b.Lead > 0 && playout.Knob("R", 1) > 0 { // all of that is due at once, so only a pause in it shows a fault
+				since = max(since, a.PieceAt)
+			}
 			needs := 2*(a.Status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + paths.Grace
 			lead := rescueLead + max(reach-a.Kbps(), a.Kbps()/4).Time(s.bytes(at, alone))
 			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}

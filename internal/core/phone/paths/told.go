@@ -80,7 +80,18 @@ func (ps *Set) Filming(now time.Duration, take media.Take) bool {
 // LiveDelay is the venue's setting, and 0 if no link has told it. It is the longest that any tells, since a short one costs stalls.
 func (ps *Set) LiveDelay() (longest time.Duration) {
 	for _, a := range ps.All {
-		longest = max(longest, a.Status.LiveDelay)
+		longest = max(longest, a.Status.Feed.DelayOr(a.Status.LiveDelay))
 	}
 	return longest
+}
+
+// SinceKey is about how much of the watched camera a tap at some time must decode before its first picture. It is 0 unless a link lists that camera.
+func (ps *Set) SinceKey(at time.Duration) time.Duration {
+	for _, a := range ps.All {
+		if camera := ps.listedAt(&a.leg); camera != nil {
+			since := ((at+proto.KeyWithin-a.Cameras.ZeroAt-camera.KeyAt)%plan.SegmentTime + plan.SegmentTime) % plan.SegmentTime
+			return since - since%media.PartTime
+		}
+	}
+	return 0
 }

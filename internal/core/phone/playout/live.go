@@ -5,60 +5,104 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
+// A live viewing has one schedule: each part plays the feed's delay after it was filmed. All screens keep it, so they are in step. One that has
+// stalled may be its Aim's extra behind that, until it is calm. A viewing that is off its schedule returns by the means that costs the fan least:
+//
+//	Land   before its first picture, it decodes without showing
+//	Steer  after that, it plays a tenth faster or slower
+//	Trim   if it cannot get the bytes to play faster, it leaves out the ends of segments
+//
+// journal/on-schedule.md has the alternatives.
+
+var LandWithin = Knob("LAND", 90) * time.Millisecond
+
 const (
-	// mostStuck is for how many segments a live viewing waits for a chance to play faster. Links recover from a goal in less.
-	mostStuck = 5
+	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
+	inStep = 40 * time.Millisecond
+	// A part takes from leastPace to mostPace percent of its time. Nobody notices a tenth.
+	leastPace, mostPace = 91, 110
+	// nearFor is how long a viewing is ahead before it slows down. An edge dates a camera afresh in that time, so one late part is no reason.
+	nearFor = plan.SegmentTime
+	// stuckFor is how long a viewing may be further back than any stall allows. Links recover from a goal in less.
+	stuckFor = 4 * plan.SegmentTime
 	// mostUnearned is how much of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
 	mostUnearned = 400 * time.Millisecond
 	// mostGathered is the most that a viewing waits to have in hand. Between two parts, that leaves it a part over plan.LowBufferMs.
 	mostGathered = 800 * time.Millisecond
 )
 
-// TooNear tells whether the next part must wait until more has been filmed. A fan who joins a camera at its first picture, or after a gap,
-// would otherwise play each part as it comes for good, and the plan lets nobody climb with so little in hand.
+// Dates are the links' word on the playhead's part: the latest at which any says that it was Filmed, and the soonest at which any has it Due on
+// the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
+type Dates struct{ Filmed, Due time.Duration }
+
+func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
+
+// Land sets a tap's Lead: the parts from its key frame to the one that is due on the screens. It tells whether to wait for more than the
+// whole ones that are in hand. A phone too slow to get them in landWithin shows the last that it has, and steers from there.
+func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool) {
+	if h.Started || h.Cued || h.Feed.Kind == 0 {
+		return false
+	}
+	if h.Lead = 0; !h.scheduled() {
+		return false
+	}
+	if h.landsBy == 0 {
+		h.landsBy = max(c.Now, h.Due) + LandWithin
+	}
+	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
+	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())
+	if waits = hidden >= whole && !c.Reached(h.landsBy); !waits {
+		hidden = min(hidden, max(0, whole-1))
+	}
+	h.Lead = h.Feed.Time(media.PartNumber(hidden))
+	return waits
+}
+
+// TooNear tells whether the next part must wait until more has been filmed, as at a camera's first picture or after a gap.
 func (h *Playhead) TooNear(c *clock.Clock, a *Aim, inHand time.Duration) bool {
-	least := min(proto.Nearest(a.Venue), mostGathered)
-	until := h.Feed.FilmedAt(h.Next) + least
+	least := min(a.Delay*7/10, mostGathered)
+	until := h.Feed.FilmedAt(h.Next) + h.Lead + least
 	return h.Feed.Kind == media.Live && inHand < least && h.Due < until && !c.Reached(until)
 }
 
-// Where catching up costs buffer or picture, it goes by the surest word: that of the link which dates the camera latest. So no one link can
-// cause it by dating the camera back.
-
-// CatchUp sets the speed of the segment that is about to begin. A live viewing plays faster only while it has half of its aim in hand.
+// Steer sets the speed of the next part, so as to be on schedule by its segment's end. It is faster only while half of the aim is in hand.
 //
-// On a busy link it may never have that, since it is sent each part only the link's slack before that plays. But the link does so
-// however fast it plays. So one that is stuck, and whose paths have room, makes do with a quarter, until it is just within what is allowed.
-func (h *Playhead) CatchUp(now time.Duration, a *Aim, surest proto.Feed, inHand time.Duration, hasRoom bool) {
-	aim, allowed := a.At(now), a.furthest()
-	var excess time.Duration
-	if h.Feed.Kind == media.Live && !h.Rewound && h.Lead == 0 {
-		excess = h.Plays(now, h.Next) - h.Feed.FilmedAt(h.Next) - aim
+// On a busy link a viewing may never have that, since it is sent each part only the link's slack before that plays. But the link does so
+// however fast it plays. So one that is stuck, and whose paths have room, makes do with a quarter.
+func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duration, hasRoom bool) {
+	var behind, ahead time.Duration
+	aim, plays, part := a.At(now), max(now, h.Due), h.Feed.PartTime()
+	if h.scheduled() && h.Lead == 0 {
+		behind, ahead = max(0, plays-d.Filmed-aim), max(0, d.Due-inStep-plays)
 	}
-	if excess <= 0 || inHand >= aim/2 {
-		h.stuck = 0
-		h.pace(excess)
-		return
+	if behind+aim <= a.furthest() {
+		h.allowedAt = plays
 	}
-	h.stuck++
-	if h.stuck >= mostStuck && inHand >= aim/4 && hasRoom {
-		h.pace(min(excess, h.Plays(now, h.Next)-surest.FilmedAt(h.Next)-allowed+h.Feed.PartTime()))
-	} else {
-		h.pace(0)
+	if inHand < aim/2 && (!h.stuck(plays) || !hasRoom || inHand < aim/4) {
+		behind = 0
 	}
+	if ahead == 0 {
+		h.inStepAt = plays
+	} else if plays < h.inStepAt+nearFor {
+		ahead = 0
+	}
+	change := (ahead - behind) / time.Duration(h.Feed.Parts()-h.Index())
+	h.PartTime = h.Speed.Stretch(min(max(part+change, part*leastPace/100), part*mostPace/100))
 }
+
+func (h *Playhead) stuck(at time.Duration) bool { return at >= h.allowedAt+stuckFor }
 
 // Trim follows the choice of one more segment, which has some end. A viewing on full links or paths may get no more than its bitrate, and then cannot play
 // faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
 // so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
 // wait to the fan, so that goes a little at a time, only if it is not playing faster, and only until it is where it is allowed to be.
-func (h *Playhead) Trim(now time.Duration, a *Aim, surest proto.Feed, end media.PartNumber) {
+func (h *Playhead) Trim(now time.Duration, a *Aim, d Dates, end media.PartNumber) {
 	aim, allowed := a.At(now), a.furthest()
-	behind := h.Plays(now, end) - surest.FilmedAt(end)
-	if h.Feed.Kind == media.Live && h.stuck >= mostStuck && h.Cut == 0 && !h.Cued && behind > allowed {
+	behind := h.Plays(now, end) - d.Filmed - h.Feed.Time(end-h.Next)
+	if h.Feed.Kind == media.Live && h.stuck(h.Due) && h.Cut == 0 && !h.Cued && behind > allowed {
 		most := h.Feed.In(h.lost)
 		if faster := h.PartTime < h.Speed.Stretch(h.Feed.PartTime()); !faster {
 			most = max(most, min(h.Feed.In(behind-allowed)+1, h.Feed.In(mostUnearned)))

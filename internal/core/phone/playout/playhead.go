@@ -9,20 +9,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-const (
-	// leastPace is the percentage of its time that a part takes while a live viewing catches up. Nobody notices a tenth faster.
-	leastPace = 91
-	// Stalls raise a viewer's aim by up to mostRaise. It comes back by one second in aimFade seconds.
-	mostRaise, aimFade = plan.SegmentTime / 2, 60
-)
-
 // Playhead is how far the player has been given parts, and so when each later one must be there.
 type Playhead struct {
 	// Feed describes the take. Until a link has said which that is, parts count from the segment at which the viewing starts, at the usual cadence.
 	Feed    proto.Feed
 	Rewound bool // it does not catch up with the camera
 	Cued    bool // it was given its take, and its start
-	stuck   int  // for how many segments on end it has had too little in hand to catch up
 	Screen  screen
 	// Next is the first part that it has not been given, and due is when it needs that: the end of the last one, or the tap.
 	Next          media.PartNumber
@@ -33,14 +25,16 @@ type Playhead struct {
 	lost time.Duration
 	// The parts from cut to the end of its segment are left out (see trim). It is 0 if none are.
 	Cut media.PartNumber
-	// These are a seek's. Lead is the media time from next on that is not to be shown.
-	Lead  time.Duration
-	Speed plan.Speed
+	// Lead is the media time from Next on that is not to be shown. A tap waits for it until landsBy, which is 0 before its take is known.
+	Lead, landsBy time.Duration
+	Speed         plan.Speed
+	// The last part that was within the furthest aim played at allowedAt, and the last that was not ahead of its schedule at inStepAt.
+	allowedAt, inStepAt time.Duration
 }
 
 // New needs its first part at some time.
 func New(due time.Duration, speed plan.Speed) Playhead {
-	return Playhead{Due: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
+	return Playhead{Due: due, allowedAt: due, inStepAt: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
 }
 
 // Seq is the segment of the next part.
@@ -78,11 +72,6 @@ func (h *Playhead) leftOut(at media.PartNumber) media.PartNumber {
 	return min(max(at-h.Cut, 0), media.PartNumber(h.Feed.Parts()-h.Feed.Index(h.Cut)))
 }
 
-// pace sets the speed of the segment that is about to begin, from how much further behind the camera it is than it should be.
-func (h *Playhead) pace(excess time.Duration) {
-	h.PartTime = h.Speed.Stretch(max(h.Feed.PartTime()-max(excess, 0)/time.Duration(h.Feed.Parts()), h.Feed.PartTime()*leastPace/100))
-}
-
 // Step moves on by one part, and returns when that plays. A part with no bytes takes no time.
 func (h *Playhead) Step(now time.Duration, empty bool) (plays time.Duration) {
 	plays = max(h.Due, now)
@@ -115,24 +104,3 @@ func (h *Playhead) Jump(seq int) {
 
 // IsCut tells whether a part is left out.
 func (h *Playhead) IsCut(at media.PartNumber) bool { return h.leftOut(at+1) > h.leftOut(at) }
-
-// Aim is how far behind the camera this viewer should be: the venue's setting, and more if its paths have been poor.
-type Aim struct{ Venue, raised, raisedAt time.Duration }
-
-// Extra is what stalls have added.
-func (a *Aim) Extra(now time.Duration) time.Duration {
-	return max(0, a.raised-(now-a.raisedAt)/aimFade)
-}
-
-// At is the aim at some time.
-func (a *Aim) At(now time.Duration) time.Duration {
-	return min(max(a.Venue, proto.LeastLiveDelay)+a.Extra(now), proto.MostBuffer)
-}
-
-// furthest is the most that the aim can be.
-func (a *Aim) furthest() time.Duration { return max(a.Venue, proto.LeastLiveDelay) + mostRaise }
-
-// Raise follows a stall. That has put the viewing further back, and it now stays there.
-func (a *Aim) Raise(now, by time.Duration) {
-	a.raised, a.raisedAt = min(a.Extra(now)+by, mostRaise), now
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -79,12 +80,13 @@ func (p *Programme) Doubts(c *clock.Clock, w Viewing) bool {
 	return p.withholds(c, w) || p.seemsOld(c.Now, w)
 }
 
-// Surest is the word on a camera's timing that dates it latest, of those that fit what is signed.
-func (p *Programme) Surest(feed proto.Feed) proto.Feed {
+// Dates goes by a camera's description and delay, and by each link's word that fits what is signed.
+func (p *Programme) Dates(feed proto.Feed, delay time.Duration, at media.PartNumber) playout.Dates {
+	d := playout.Dates{Filmed: feed.FilmedAt(at), Due: feed.FilmedAt(at) + delay}
 	for _, a := range p.paths.All {
-		if word := a.Status.Feed; word.Take == feed.Take && p.Fits(word) && word.FilmedAt(feed.End) > feed.FilmedAt(feed.End) {
-			feed = word
+		if word := a.Status.Feed; word.Take == feed.Take && p.Fits(word) {
+			d = playout.Dates{Filmed: max(d.Filmed, word.FilmedAt(at)), Due: min(d.Due, word.FilmedAt(at)+word.DelayOr(a.Status.LiveDelay))}
 		}
 	}
-	return feed
+	return d
 }
