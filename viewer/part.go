@@ -21,10 +21,10 @@ type Part struct {
 	// Sides has the same part of the sound track and of any captions that were selected, each with its own header.
 	Sides []Side
 	// The segment's rung was chosen at Requested. The part was whole at Done, should play at Plays, and should take
-	// PlayTime, which is under the part's length while a live viewing catches up with the camera, and more in slow motion.
+	// PlayTime. That is within a tenth of the part's length while a live viewing gets in step with the other screens, and more in slow motion.
 	Requested, Done, Plays time.Time
 	PlayTime               time.Duration
-	// Skip is how much of its start is only to be decoded, since a seek begins at the key frame before its point. That takes no
+	// Skip is how much of its start is only to be decoded, since a seek or a live tap begins at the key frame before its point. That takes no
 	// time: the first picture after it is the one to show at Plays.
 	Skip time.Duration
 	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.

@@ -186,6 +186,12 @@ func (v *Viewer) Watch(feed string) (viewing int) { return v.Seek(feed, Cue{Live
 // not. One that is past the end of a replay ends the viewing.
 func (v *Viewer) Seek(feed string, cue Cue) (viewing int) { return v.tap(feed, cue, nil) }
 
+// Share makes the viewer one of so many angles of a view, four at most. Each is a Viewer with the same ticket, and takes an equal part of its one
+// grant. Exactly one must lead, and watch for as long as any does. Status.Angles says how many there is room for.
+func (v *Viewer) Share(angles int, leads bool) {
+	v.do(func(time.Duration) { v.phone.Share(angles, leads) })
+}
+
 func (v *Viewer) tap(feed string, cue Cue, paused *Cue) (viewing int) {
 	v.do(func(now time.Duration) {
 		v.phone.Seek(now, feed, cue)

@@ -176,8 +176,8 @@ func (l *link) sayCameras() {
 		l.call.listed, l.call.cutOff = feed.Take, cutOff
 		m := &proto.Cameras{Takes: []proto.Camera{
 			{ID: media.ID{Feed: replay, Take: feed.Take + 1}},
-			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.Front() + l.IntN(5)},
-		}}
+			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.Front() + l.IntN(5), KeyAt: feed.FilmedAt(0) + l.liveDelay},
+		}, ZeroAt: time.Duration(l.id%3) * 300 * time.Millisecond}
 		if cutOff && l.senders != nil {
 			m.CutOff = &proto.CutOff{All: l.id%2 == 0, Feeds: []string{camera}[:l.id%2]}
 		}
@@ -235,7 +235,10 @@ func (l *link) feed(name string, further time.Duration) proto.Feed {
 	if l.lag > 0 && l.id == 0 && feed.Kind == media.Live { // it dates the camera back
 		feed.EndAt -= time.Second
 	}
-	feed.Start = feed.StartAt(l.now, l.liveDelay+further)
+	if feed.Kind == media.Live && l.liveDelay%3 == 0 {
+		feed.Delay = l.liveDelay / 2
+	}
+	feed.Start = feed.StartAt(l.now, feed.DelayOr(l.liveDelay)+further)
 	return feed
 }
 

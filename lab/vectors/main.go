@@ -53,21 +53,23 @@ func main() {
 }
 
 type step struct {
-	Sides  media.Tracks  `json:"sides,omitempty"`
-	Now    time.Duration `json:"now"`
-	Do     string        `json:"do"`
-	Link   plan.LinkID   `json:"link"`
-	Edge   plan.EdgeID   `json:"edge"`
-	Edges  []plan.EdgeID `json:"edges,omitempty"`
-	Feed   string        `json:"feed"`
-	Cue    *cue          `json:"cue,omitempty"`
-	Reach  []reach       `json:"reach,omitempty"`
-	Ticket string        `json:"ticket,omitempty"`
-	Rungs  int           `json:"rungs"`
-	Seed   uint32        `json:"seed"`
-	Blind  bool          `json:"blind"`
-	Bytes  []byte        `json:"bytes,omitempty"`
-	Want   []string      `json:"want"`
+	Sides   media.Tracks  `json:"sides,omitempty"`
+	Now     time.Duration `json:"now"`
+	Do      string        `json:"do"`
+	Link    plan.LinkID   `json:"link"`
+	Edge    plan.EdgeID   `json:"edge"`
+	Edges   []plan.EdgeID `json:"edges,omitempty"`
+	Feed    string        `json:"feed"`
+	Cue     *cue          `json:"cue,omitempty"`
+	Reach   []reach       `json:"reach,omitempty"`
+	Ticket  string        `json:"ticket,omitempty"`
+	Rungs   int           `json:"rungs"`
+	Angles  int           `json:"angles,omitempty"`
+	Follows bool          `json:"follows,omitempty"`
+	Seed    uint32        `json:"seed"`
+	Blind   bool          `json:"blind"`
+	Bytes   []byte        `json:"bytes,omitempty"`
+	Want    []string      `json:"want"`
 }
 
 type cue struct {
@@ -180,6 +182,9 @@ func (e *evening) tap() {
 	sides := media.Tracks(e.IntN(4))<<media.FirstSound | media.Tracks(e.IntN(4))<<media.FirstCaptions
 	e.phone.Select(sides)
 	e.record(step{Do: "select", Sides: sides})
+	angles, follows := max(1, e.IntN(12)-7), e.IntN(12) == 0
+	e.phone.Share(angles, !follows)
+	e.record(step{Do: "share", Angles: angles, Follows: follows})
 	feed := []string{camera, camera, camera, replay, media.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
 	if feed != "" && e.IntN(2) == 0 {
 		e.seek(feed)
@@ -291,6 +296,7 @@ func (e *evening) record(s step) {
 	} else {
 		want("wake %d", e.wake)
 	}
+	want("angles %d %d", status.Angles, status.Delay)
 	want("status %v %d %d %t %d %t %t", status.Plan, status.Grant.Rung, status.Buffer, status.Waiting, status.Kind, status.Ended, status.UnknownEdge)
 	e.print(s)
 }

@@ -76,6 +76,7 @@ export const MAX_PHONE_FRAME = 8192;
 export const MAX_LINK_FRAME = 524288;
 export const MAX_WISHES = 4;
 export const NO_CEILING = 1600;
+export const KEY_WITHIN = 80000000;
 export const TALLY_EVERY = 2000000000;
 export const RETOLD_FOR = 900000000000;
 export const SECRET_END = "~";
@@ -88,6 +89,7 @@ export const OVERLOADED_HANG_UP = 8000000000;
 export const OVERLOADED_QUIET = 1200000000;
 export const MOST_BUFFER = 6000000000;
 export const LEAST_LIVE_DELAY = 600000000;
+export const LEAST_FEED_DELAY = 300000000;
 
 export const LEAVE_AFTER = 500000000;
 export const DISPUTE_TIME = 1000000000;
@@ -99,6 +101,8 @@ export const RESTING_REPORT = 1062500000;
 export const SETTLE_TIME = 8000000000;
 export const TOLD_ENDED = 3;
 export const LINGER = 4000000000;
+export const FIRST_GRANT = 1000000000;
+export const LAST_MOMENT = 150000000;
 export const PIECE_BYTES = 256;
 
 export const CONNECT_WITHIN = 250000000;
@@ -152,12 +156,16 @@ export const IN_THE_WAY = 6144;
 export const RESCUE_LEAD = 600000000;
 export const STRAYED = 8;
 
-export const MOST_STUCK = 5;
+export const MOST_RAISE = 1000000000;
+export const CALM_AFTER = 20000000000;
+export const LAND_WITHIN = 55000000;
+export const IN_STEP = 40000000;
+export const LEAST_PACE = 91;
+export const MOST_PACE = 110;
+export const NEAR_FOR = 2000000000;
+export const STUCK_FOR = 8000000000;
 export const MOST_UNEARNED = 400000000;
 export const MOST_GATHERED = 800000000;
-export const LEAST_PACE = 91;
-export const MOST_RAISE = 1000000000;
-export const AIM_FADE = 60;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
 export type Hello = c.Value<typeof Hello>;
@@ -242,7 +250,8 @@ export const Cameras = c.message(
   "cameras",
   27,
   c.record({
-    takes: c.list(256, c.record({ feed: c.text(128), take: c.upTo(281474976710655), front: c.count })),
+    takes: c.list(256, c.record({ feed: c.text(128), take: c.upTo(281474976710655), front: c.count, keyAt: c.millis })),
+    zeroAt: c.millis,
     cutOff: c.trailing(c.record({ all: c.flag, feeds: c.list(256, c.text(128)) })),
   }),
 );

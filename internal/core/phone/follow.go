@@ -60,7 +60,7 @@ func (v *viewing) doubts(c *clock.Clock) bool { return v.takes.Doubts(c, v.progr
 
 // follow keeps the viewing on its feed.
 func (p *Phone) follow(c *clock.Clock) {
-	p.aim.Delay = max(cmp.Or(p.paths.LiveDelay(), p.aim.Delay), proto.LeastDelay(p.viewing.Feed.Cadence))
+	p.aim.Delay = max(cmp.Or(p.paths.LiveDelay(), p.aim.Delay), proto.LeastFeedDelay)
 	v := &p.viewing
 	v.takes.Review(c.Now)
 	v.doubted = v.doubts(c) || v.doubted && v.superseded()

@@ -102,7 +102,7 @@ func TestTheGrantSurvivesALink(t *testing.T) {
 				t.Fatalf("the link died at %v, and at %v the grant was gone", at, h.now-h.tapped)
 			}
 		}
-		if slices.ContainsFunc(h.segments()[1:], under(2)) {
+		if slices.ContainsFunc(h.segments(), func(p phone.Part) bool { return p.Requested > h.tapped+plan.Slot && p.Rung < 2 }) {
 			t.Errorf("the link died at %v: %s", at, h.story())
 		}
 	}

@@ -263,10 +263,11 @@ func TestAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb(t *testing.T) {
 		h.run(h.takes[0].Until + gap - h.now)
 		h.takes[0].From, h.takes[0].Until = gap, 0
 		h.run(3 * time.Second)
+		resumed := h.played[max(0, slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Done > h.now-3*time.Second }))]
 		h.reports = nil
 		h.run(10 * time.Second)
 		low := slices.ContainsFunc(h.reports, func(r plan.Report) bool { return r.BufferMs < plan.LowBufferMs })
-		if low || len(h.reports) == 0 || h.longestStall() > 0 && h.behind(h.last()) > time.Second {
+		if low || len(h.reports) == 0 || h.longestStall() > 0 && h.behind(resumed) > time.Second {
 			t.Errorf("after a gap of %v it has %v in hand, with %s", gap, h.status().Buffer, h.story())
 		}
 	}

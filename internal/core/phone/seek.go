@@ -44,13 +44,13 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	p.chooser.disturb(now)
 	p.reporter.waited += v.stalled(now)
 	head := playout.New(now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed))
-	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, takes: v.takes, left: map[media.Take]media.PartNumber{}}
+	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, tappedAt: now, takes: v.takes, left: map[media.Take]media.PartNumber{}}
 	v.Sides = p.sides
 	v.Rewound, v.Cued = !cue.Live || v.Speed != plan.FullSpeed, cue.Take != 0
 	if at := max(cue.At, 0); cue.Take != 0 {
 		v.Feed, v.Next, v.Lead = proto.Feed{Take: cue.Take}, media.Usual.At(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
 		v.sought = Cue{Take: cue.Take, At: at}
-	} else if !v.Rewound && playout.Knob("HINT", 1) > 0 {
+	} else if !v.Rewound {
 		v.Lead = p.paths.SinceKey(head.Due - p.aim.Extra(now))
 	}
 }

@@ -26,7 +26,7 @@ var phoneMessages = []Message{
 	}}},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
 	&Latest{Statement: []byte("signed")},
-	&Cameras{Takes: []Camera{{media.ID{Feed: "main", Take: 7}, 30}}},
+	&Cameras{Takes: []Camera{{media.ID{Feed: "main", Take: 7}, 30, time.Second}}, ZeroAt: -time.Second},
 	&Challenge{Stamp: time.Second, Nonce: []byte("nonce")},
 	&Inquiry{Challenge{time.Second, []byte("nonce")}, []media.ID{{Feed: "goal", Take: 7}}},
 	&Attestation{Challenge: Challenge{time.Second, []byte("nonce")}, Siblings: [][]byte{[]byte("hash")}, List: []byte("list"), Signed: []byte("signed")},

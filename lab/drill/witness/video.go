@@ -133,7 +133,8 @@ func (v *Evidence) checkSeeks(f *Findings) {
 		for i, e := range w.parts {
 			h := e.Handed
 			lead := min(max(point-media.Position(0).Until(h.Part.position()), 0), media.PartTime)
-			skipped := h.Skip == 0 && !bound || w.cue.Take != 0 && (h.Skip-lead).Abs() < time.Millisecond
+			lands := w.cue.Live && w.feed.Kind == scenario.Live && h.Skip == media.PartTime && (i == 0 || w.parts[i-1].Handed.Skip == h.Skip) // before a tap's first picture
+			skipped := (h.Skip == 0 || lands) && !bound || w.cue.Take != 0 && (h.Skip-lead).Abs() < time.Millisecond
 			f.require(seekLands, skipped && (i > 0 || !bound || h.Part.Seq == w.firstSeq()), e.T, e, *h, "for", w.cue)
 		}
 	}

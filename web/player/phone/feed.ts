@@ -1,7 +1,7 @@
 // What a link knows of a take, as in internal/core/proto/subscription.go.
-import { Kind, MOST_BUFFER, SEGMENT_TIME, type Status } from "../generated";
+import { KEY_WITHIN, Kind, MOST_BUFFER, SEGMENT_TIME, type Status } from "../generated";
 import { type Position, indexOf, partTimeOf, seqOf } from "../media";
-import { type Duration, div } from "../plan";
+import type { Duration } from "../plan";
 
 export type Feed = Status["feed"];
 
@@ -12,7 +12,13 @@ export const frontOf = (feed: Feed) => seqOf(feed.end, feed.cadence);
 export const filmedAt = (feed: Feed, at: Position): Duration =>
   feed.kind === Kind.Live ? feed.endAt + (at - feed.end) * partTimeOf(feed.cadence) : -MOST_BUFFER;
 
-export const nearest = (aim: Duration): Duration => div(aim * 7, 10);
+export const delayOf = ({ feed, liveDelay }: Status): Duration => feed.delay || liveDelay;
+
+/** The latest at which any link says that a part was filmed, and the soonest at which any has it due on the screens. */
+export interface Dates {
+  filmed: Duration;
+  due: Duration;
+}
 
 /** It counts from the newest segment, since a whole take's nanoseconds are more than a number holds exactly. */
 export function startAt(feed: Feed, now: Duration, aim: Duration): number {
@@ -20,6 +26,6 @@ export function startAt(feed: Feed, now: Duration, aim: Duration): number {
   const filmed =
     indexOf(feed.end, feed.cadence) * partTimeOf(feed.cadence) +
     Math.min(Math.max(now - feed.endAt, 0), partTimeOf(feed.cadence));
-  const back = Math.min(nearest(aim), MOST_BUFFER - SEGMENT_TIME);
+  const back = Math.min(aim, MOST_BUFFER - SEGMENT_TIME) - KEY_WITHIN;
   return Math.max(feed.oldest, frontOf(feed) + Math.floor((filmed - back) / SEGMENT_TIME));
 }

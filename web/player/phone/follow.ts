@@ -19,6 +19,7 @@ import { type Feed, NO_FEED, filmedAt, frontOf, startAt } from "./feed";
 import { nobodyHasNext } from "./fetch/lost";
 import { Segment } from "./fetch/segment";
 import type { Paths } from "./paths/set";
+import type { Aim } from "./playout/aim";
 import type { Viewing } from "./viewing";
 
 export function identify(v: Viewing, feed: Feed): boolean {
@@ -34,7 +35,7 @@ export function identify(v: Viewing, feed: Feed): boolean {
 }
 
 /** Keeps a viewing on its feed, and tells whether it has moved. */
-export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boolean {
+export function follow(v: Viewing, c: Clock, paths: Paths, aim: Aim): boolean {
   v.describe(v.takes.describe(c.now, v.feed, paths));
   const stale = v.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
     return v.start(i) >= v.next && whole && v.plays(c.now, v.start(i)) > done + MOST_BUFFER - MOST_QUIET;
@@ -83,14 +84,14 @@ function leaves(v: Viewing, c: Clock, paths: Paths): boolean {
 
 const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);
 
-const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
-  startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));
+const liveStart = (v: Viewing, now: Duration, aim: Aim) =>
+  startAt(v.feed, now, Math.max(0, (v.started ? aim.delay : aim.at(now)) - Math.max(0, v.due - now)));
 
-function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: Duration): number {
+function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: Aim): number {
   const [seq, live] = [v.nextSeq, liveStart(v, c.now, aim)];
   const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
   const stalled = c.reached(v.due);
-  let lag = (v.firstOf(stated.front) - v.next) * v.usualTime + Math.max(0, v.due - c.now) - aim;
+  let lag = (v.firstOf(stated.front) - v.next) * v.usualTime + Math.max(0, v.due - c.now) - aim.at(c.now);
   if (v.started && !v.rewound && lag <= 0) v.cued = false;
   if (v.cued) lag -= SEEK_LAG;
   const queues = c.now - v.due >= SEGMENT_TIME && paths.granted(c.now).grant.waiting;

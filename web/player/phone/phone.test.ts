@@ -27,12 +27,15 @@ interface Step {
     | "seek"
     | "edges"
     | "select"
+    | "share"
     | "receive"
     | "advance";
   link: number;
   edge: number;
   edges: number[];
   sides: number;
+  angles: number;
+  follows?: boolean;
   feed: string;
   cue: Cue;
   reach: Reach[];
@@ -64,6 +67,7 @@ function apply(p: Phone, { do: input, now, link, edge, ...step }: Step): string[
   const route = { link, edge };
   if (input === "edges") p.setEdges(step.edges);
   if (input === "select") p.sides = step.sides ?? 0;
+  if (input === "share") p.share(step.angles, !step.follows);
   if (input === "greet") return p.greeting(now, route).map((message) => `greet ${hex([message])}`);
   if (input === "move") p.move(now, step.reach);
   if (input === "watch") p.watch(now, step.feed);
@@ -90,6 +94,7 @@ function outcome(p: Phone, now: number): string[] {
     ...out.hangups.map(({ link, edge }) => `hangup ${link} ${edge}`),
     ...out.dials.map(({ link, edge }) => `dial ${link} ${edge}`),
     `wake ${out.wake > A_DAY ? "never" : out.wake}`,
+    `angles ${s.angles} ${s.delay}`,
     `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended} ${s.unknownEdge}`,
   ];
 }

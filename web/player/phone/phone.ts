@@ -1,7 +1,16 @@
 // A viewer's logic, with no I/O. It is a port of the Go package phone, folder for folder, and that explains every rule. It leaves
 // out only what a drill writes down: wasted bytes, and the plan behind each choice. Nor has it spares, since a page
 // reaches three links at most. phone.test.ts holds the two together.
-import { Grade, type Kind, PHONE_VERSION, type Subscription } from "../generated";
+import {
+  FIRST_GRANT,
+  Grade,
+  type Kind,
+  LAST_MOMENT,
+  LEAST_FEED_DELAY,
+  MAX_PATHS,
+  PHONE_VERSION,
+  type Subscription,
+} from "../generated";
 import { type Header, type Keys, continues } from "../header";
 import type { Piece } from "../joiner";
 import { type Position, parseID, positionOf } from "../media";
@@ -18,6 +27,7 @@ import {
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
 import { Clock } from "./clock";
+import type { Dates } from "./feed";
 import { Dealer } from "./fetch/deal";
 import { Rescuer } from "./fetch/rescue";
 import type { Fetch } from "./fetch/segment";
@@ -26,7 +36,7 @@ import { unknownEdge } from "./paths/edges";
 import type { Route } from "./paths/leg";
 import type { Path, Reach } from "./paths/path";
 import { Connections } from "./paths/paths";
-import { Aim } from "./playout/playhead";
+import { Aim } from "./playout/aim";
 import { Programme } from "./programme/programme";
 import { Reporter } from "./report";
 import { Chooser } from "./rung";
@@ -61,7 +71,7 @@ export interface Part {
   done: Duration;
   plays: Duration;
   partTime: Duration;
-  /** After a seek, how much of its start is only to be decoded. That takes no time. */
+  /** After a seek or a live tap, how much of its start is only to be decoded. That takes no time. */
   skip: Duration;
 }
 
@@ -91,6 +101,10 @@ export interface PhoneStatus {
   end: Position;
   /** A replay's last part has been handed over, or an origin has signed the removal of the rest. */
   ended: boolean;
+  /** How many angles the grant has room for. */
+  angles: number;
+  /** How far behind the watched camera screens should be. */
+  delay: Duration;
   /** The plan names an edge that the phone has not been told of. */
   unknownEdge: boolean;
 }
@@ -106,6 +120,7 @@ export class Phone {
   private readonly chooser: Chooser;
   private readonly reporter: Reporter;
   private readonly tallier: Tallier;
+  private follows = false;
   private work = new Work(0);
 
   constructor(private readonly config: Config) {
@@ -127,6 +142,11 @@ export class Phone {
     this.config.edges = edges;
   }
 
+  /** Makes it one of so many angles on a ticket, which share its grant equally. One of them leads, and reports for all. */
+  share(angles: number, leads: boolean): void {
+    [this.chooser.angles, this.follows] = [Math.min(Math.max(angles, 1), MAX_PATHS), !leads];
+  }
+
   watch(now: Duration, name: string): void {
     this.seek(now, name, TAP);
   }
@@ -145,6 +165,7 @@ export class Phone {
     this.reporter.waited += v.stalled(now);
     this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
     this.viewing.sides = this.sides;
+    if (cue.take === 0 && !this.viewing.rewound) this.viewing.lead = this.paths.sinceKey(at - this.aim.extra(now));
   }
 
   accepted(route: Route): void {
@@ -204,8 +225,12 @@ export class Phone {
   status(now: Duration): PhoneStatus {
     const [{ plan, grant }, { paths, viewing: v }] = [this.paths.granted(now), this];
     const waiting = (grant.waiting || paths.resting()) && v.stalled(now) > 0;
+    const ladder = paths.ladder();
+    const angles = ladder.length > 0 ? div(ladder[Math.min(grant.rung, ladder.length - 1)], ladder[0] || 1) : 1;
     return {
-      ladder: paths.ladder(),
+      ladder,
+      angles: Math.min(angles, MAX_PATHS),
+      delay: this.aim.delay,
       plan,
       grant,
       paths: paths.describe(),
@@ -234,9 +259,9 @@ export class Phone {
     const { viewing: v, paths, aim } = this;
     if (v.takes.stated.size > 1) v.takes.choose(c.now, paths);
     v.doubted = this.doubts(c) || (v.doubted && v.superseded);
-    aim.venue = paths.liveDelay() || aim.venue;
+    aim.delay = Math.max(paths.liveDelay() || aim.delay, LEAST_FEED_DELAY);
     const { take } = v.feed;
-    if (follow(v, c, paths, aim.at(c.now))) paths.outdate();
+    if (follow(v, c, paths, aim)) paths.outdate();
     if (v.feed.take === take) return;
     v.doubted = this.doubts(c);
     if (v.started) return;
@@ -246,8 +271,15 @@ export class Phone {
     paths.grade(c, true);
   }
 
+  private dates(): Dates {
+    const v = this.viewing;
+    return v.takes.dates(v.feed, this.aim.delay, v.next, this.paths);
+  }
+
   private play(c: Clock): void {
-    for (const v = this.viewing; !v.ended && !v.doubted;) {
+    const v = this.viewing;
+    v.landing = !v.started && v.land(c, this.aim, this.dates(), v.whole);
+    while (!v.ended && !v.doubted && !v.landing) {
       const part = v.playable(c);
       if (!part || v.tooNear(c, this.aim, v.inHand(c.now))) return;
       if (v.nextIndex === 0 || continues(part.header!, v.last!)) {
@@ -264,10 +296,8 @@ export class Phone {
     const [header, skip] = [part.header!, Math.min(v.lead, v.usualTime)];
     this.reporter.waited += v.stalled(now);
     if (v.started) this.aim.raise(now, v.stalled(now));
-    if (header.index === 0) {
-      const hasRoom = paths.reach() > div(v.needs(v.segments[0].choice.bitrate) * 5, 4);
-      v.catchUp(now, this.aim, v.takes.surest(v.feed, paths), v.inHand(now), hasRoom);
-    }
+    const hasRoom = paths.reach() > div(v.needs(v.segments[0].choice.bitrate) * 5, 4);
+    v.steer(now, this.aim, this.dates(), v.inHand(now), hasRoom);
     const plays = v.pass(now);
     const skipped =
       v.last?.take === header.take && !v.rewound ? Math.max(0, v.firstOf(header.seq) + header.index - v.played) : 0;
@@ -295,9 +325,14 @@ export class Phone {
     const n = v.segments.length;
     const planless = v.segments.at(-1)?.rung === 0 && !paths.planned();
     const informed = paths.best < Grade.Down && (paths.granted(now).plan.epoch !== 0 || planless);
-    if (v.goesOn && v.wantsAnother(c) && (informed || c.reached(v.plays(now, v.start(n)) - div(aim.at(now), 2)))) {
+    const plays = v.plays(now, v.start(n));
+    const by = Math.max(
+      plays - div(aim.at(now), 2),
+      Math.min(plays - LAST_MOMENT - 2 * paths.nearest(), v.tappedAt + FIRST_GRANT),
+    );
+    if (v.goesOn && (n === 0 || !v.landing) && v.wantsAnother(c) && (informed || c.reached(by))) {
       v.set(n, this.chooser.choose(now, v, n, false));
-      v.trim(now, aim, v.takes.surest(v.feed, paths), v.start(n + 1));
+      v.trim(now, aim, this.dates(), v.start(n + 1));
       for (const a of paths.all) a.outdated ||= a.probe !== undefined && n === 0;
     }
     this.dealer.deal(now, v);
@@ -346,18 +381,18 @@ export class Phone {
   private send(c: Clock): void {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
-    const carrier = reporter.carrier(c, paths, wants, v.plannedSpeed);
+    const carrier = this.follows ? undefined : reporter.carrier(c, paths, wants, v.plannedSpeed);
     const [{ programme }, progress] = [this, v.progress(c.now)];
     programme.renew(c, progress);
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
       if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...programme.latest.offer(c.now, progress, a), ...programme.ask(c.now, progress, a));
-      if (a === carrier || (!carrier && !wants && a.connected && a.grade <= paths.best))
+      if (a === carrier || (!carrier && !wants && !this.follows && a.connected && a.grade <= paths.best))
         messages.push(...this.tallier.tally(c.now, paths.describe()));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.usable(v)));
       if (messages.length > 0) this.work.sends.push({ link: a.link, edge: a.edge, messages });
     }
-    if (!wants) this.tallier.remind(c);
+    if (!wants && !this.follows) this.tallier.remind(c);
   }
 }

@@ -16,10 +16,12 @@ import { chooseRung } from "./abr/abr";
 import { Segment } from "./fetch/segment";
 import { ONE_RUNG } from "./paths/path";
 import type { Paths } from "./paths/set";
-import type { Aim } from "./playout/playhead";
+import type { Aim } from "./playout/aim";
 import type { Viewing } from "./viewing";
 
 export class Chooser {
+  /** How many share the grant. */
+  angles = 1;
   private settledAt: Duration = 0;
 
   constructor(
@@ -37,6 +39,20 @@ export class Chooser {
     return Math.max(1, Math.min(ladder.length, this.rungs || MAX_RUNGS)) - 1;
   }
 
+  /** The highest rung that all the angles can have within one, or else the lowest. */
+  private each(ladder: Kbps[], all: Rung): Rung {
+    let rung = all;
+    while (rung > 0 && ladder[rung] * this.angles > ladder[all]) rung--;
+    return Math.min(rung, this.top(ladder));
+  }
+
+  /** The lowest rung within which each angle can have some one, or else the highest. */
+  private all(ladder: Kbps[], each: Rung): Rung {
+    let rung = each;
+    while (rung < ladder.length - 1 && ladder[rung] < ladder[each] * this.angles) rung++;
+    return rung;
+  }
+
   missing(v: Viewing, seq: number): Tracks {
     return this.paths.all
       .flatMap(({ status, grade }) => (status.viewing === v.number && grade !== Grade.Down ? status.missing : []))
@@ -44,8 +60,8 @@ export class Chooser {
   }
 
   usable(v: Viewing): Rung {
-    const next = v.nextSeq + v.segments.length;
-    return below(this.missing(v, next) | this.missing(v, next - 1), this.top(this.paths.ladder()));
+    const [ladder, next] = [this.paths.ladder(), v.nextSeq + v.segments.length];
+    return this.all(ladder, below(this.missing(v, next) | this.missing(v, next - 1), this.top(ladder)));
   }
 
   leaveMissing(now: Duration, v: Viewing): void {
@@ -71,7 +87,7 @@ export class Chooser {
     const { paths } = this;
     const [granted, ladder] = [paths.granted(now).grant, paths.ladder()];
     if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now }, v.weight, v.feed.cadence);
-    const grant = { ...granted, rung: Math.min(granted.rung, this.top(ladder)) };
+    const grant = { ...granted, rung: Math.min(granted.rung, this.all(ladder, this.top(ladder))) };
     for (const { grade, status } of paths.all) {
       const { plan, born, grant: told } = status.granted;
       if (grade !== Grade.Down && plan.epoch !== 0 && now < born + GRANT_LIFE)
@@ -85,13 +101,13 @@ export class Chooser {
       cadence: v.feed.cadence,
       weight: v.weight,
       speed: v.speed,
-      room: planned ? Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung])) : 0,
-      floor: planned && settled ? Math.min(floor, grant.rung) : 0,
+      room: planned ? this.each(ladder, Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung]))) : 0,
+      floor: planned && settled ? this.each(ladder, Math.min(floor, grant.rung)) : 0,
       settled,
       tight: grant.tight,
       paths: paths.reach(),
       peak: paths.peak(),
-      granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),
+      granted: div(Math.ceil(ladder[grant.rung] / 2 ** v.speed), this.angles),
       sure: paths.dependable(grant, (rate) => v.weight.of(rate)),
       most: paths.most(now, (bitrate) => v.needs(bitrate)),
       left: paths.left(now, v.plays(now, v.start(i)) - now > IN_GOOD_TIME, grant, (rate) => v.weight.of(rate)),
@@ -104,6 +120,7 @@ export class Chooser {
       skip: v.lead,
       parts: v.kept(i),
       late,
+      rescued: v.rescued,
       pressed: !planned || paths.all.some((a) => v.inHand(now) <= REPAIR_TIME + 10 * a.status.roundTrip),
       begun: goesOn ? { rung: begun.rung, have: begun.parts.map(({ have }) => have) } : undefined,
     });

@@ -12,6 +12,7 @@ import { type Cue, cueUp } from "./seek";
 export class Viewing extends PartBuffer {
   ended = false;
   doubted = false;
+  landing = false;
   played: Position = 0;
   last?: Header;
   longest = 0;
@@ -19,13 +20,13 @@ export class Viewing extends PartBuffer {
   readonly takes: Takes;
 
   constructor(
-    now: Duration,
+    readonly tappedAt: Duration,
     number: number,
     readonly name: string,
     cue: Cue,
     paths: Paths,
   ) {
-    super(now + Math.max(cue.in, 0), cue.speed, number, parseID(name).feed, paths);
+    super(tappedAt + Math.max(cue.in, 0), cue.speed, number, parseID(name).feed, paths);
     this.takes = new Takes(name);
     cueUp(this, cue);
   }

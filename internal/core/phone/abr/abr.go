@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const (
 	// StartWithin is how long a fan who is waiting may wait for the bytes of a key frame, and for those ahead of them.
+	StartWithin = 45 * time.Millisecond
 	// bearable is the stall after which a live viewing gives a segment up.
 	bearable = plan.Slot
 	// briefStall is one that a forecast cannot tell from none.
@@ -29,10 +29,6 @@ const (
 	// InGoodTime leaves a segment that begins again the time for a rescue.
 	InGoodTime = 3 * proto.RepairTime
 )
-
-var K1, Gain = playout.Knob("K1", 0), playout.Knob("GAIN", 9000) * time.Millisecond
-var StartWithin = playout.Knob("SW", 45) * time.Millisecond
-var LandMore = int(playout.Knob("MORE", 40))
 
 // Situation is all that a choice is made from.
 type Situation struct {
@@ -54,6 +50,8 @@ type Situation struct {
 	Parts      int
 	// Begun is nil unless it already has a rung. Late says that a part is overdue, or has lost its path.
 	Late bool
+	// Rescued says that the viewing has had to ask a second path for some part.
+	Rescued bool
 	// Pressed says that what is in hand would not outlast a lost packet and ten round trips, or that the links have no plan.
 	Pressed bool
 	Begun   *Begun
@@ -108,16 +106,13 @@ func (s *Situation) safe(b *Begun) bool {
 		bitrate, skipped := s.Ladder[b.Rung], int(s.Cadence.In(s.Skip))
 		bytes := s.Cadence.UsualBytes(bitrate, 0, media.AllSlices) + skipped*s.Cadence.UsualBytes(bitrate, 1, media.AllSlices)
 		// Links limit a viewer's fetches and bursts by its rate, which in slow motion is far under its bitrate. A wait shows that it has met a limit.
-		return bytes <= s.Burst+min(skipped, 1)*s.Burst*LandMore/100 && (s.Speed == plan.FullSpeed || s.Stalled < briefStall)
+		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < briefStall)
 	}
-	// Until the viewer has settled its rates may be guesses. So it heeds jammed links and a short buffer, whatever they say.
-	if !s.Settled && (s.Burst == 0 || K1 > 0 && b.Rung == s.Room && s.InHand < s.Aim/3) {
+	// Until the viewer has settled its rates may be guesses. So it heeds jammed links, and a short buffer once a rescue has shown them wrong.
+	if !s.Settled && (s.Burst == 0 || s.Rescued && s.InHand < s.Aim/3) {
 		return false
 	}
 	f := s.forecast(b, s.Sure)
-	if !s.Settled {
-		return f.lead <= s.InHand && f.left >= min(s.Aim*2/3, s.InHand+Gain)
-	}
 	return f.lead <= s.InHand && f.left >= s.Aim*2/3
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
-	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -17,7 +16,7 @@ import (
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
 // link says that it would serve the part at once, and clearly sooner than the first, and is not overloaded. That does not hold for a part that has strayed
-// to a link with next to none of the split. The link that the plan meant it for has room for it, and is asked as soon as its path is idle.
+// to a link with next to none of the split. The link that the plan meant it for has room for it, and is asked as soon as its path owes nothing earlier.
 
 const (
 	// rescueLead is the most time that is kept for a rescue, besides that of the bytes: a round trip, and two lost packets.
@@ -42,7 +41,7 @@ func (b *Buffer) debtOf(now time.Duration, a *paths.Path) debt {
 		if alone := p.owed[a.Slot] &^ p.owedExcept(a.Slot); alone != 0 {
 			reach, plays := b.paths.Reach(), b.Plays(now, at)
 			since := max(p.dealt, min(b.Feed.FilmedAt(at+1), b.Due+b.Feed.Time(at-b.Next)))
-			if b.Lead > 0 && playout.Knob("R", 1) > 0 { // all of that is due at once, so only a pause in it shows a fault
+			if b.Lead > 0 { // all of that is due at once, so only a pause in it shows a fault
 				since = max(since, a.PieceAt)
 			}
 			needs := 2*(a.Status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + paths.Grace
@@ -85,6 +84,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		if helper != nil {
 			part.owed[helper.Slot], helper.Outdated = part.owed[helper.Slot]|d.slices, true
 			b.Withdraw(a, d.at+1)
+			b.Rescued = true
 		} else {
 			part.dealt = now
 		}
@@ -102,7 +102,8 @@ func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy boo
 	for _, a := range b.paths.All {
 		sooner := a.Status.Slack >= lead && (!busy || !a.Status.Overloaded && a.Status.Slack >= late.Status.Slack+rescueLead/2)
 		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, b.Feed.Index(d.at)) && b.debtOf(now, a).overdue > now
-		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && b.debtOf(now, a).segment == nil
+		owes := b.debtOf(now, a)
+		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && (owes.segment == nil || owes.at > d.at)
 		if (sooner || entitled) && able && b.wouldGain(now, a, late, d) && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {
 			best = a
 		}

@@ -77,12 +77,16 @@ func (ps *Set) Filming(now time.Duration, take media.Take) bool {
 	return slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Status.Feed.Take == take && now < a.Status.Feed.EndAt+proto.SilentAfter })
 }
 
-// LiveDelay is the venue's setting, and 0 if no link has told it. It is the longest that any tells, since a short one costs stalls.
-func (ps *Set) LiveDelay() (longest time.Duration) {
+// LiveDelay is the watched feed's setting, or the venue's until a link has described that, and 0 if none has told either. It is the longest
+// that any tells, since a short one costs stalls.
+func (ps *Set) LiveDelay() time.Duration {
+	var feeds, venues time.Duration
 	for _, a := range ps.All {
-		longest = max(longest, a.Status.Feed.DelayOr(a.Status.LiveDelay))
+		if venues = max(venues, a.Status.LiveDelay); a.Status.Feed.Take != 0 {
+			feeds = max(feeds, a.Status.Feed.DelayOr(a.Status.LiveDelay))
+		}
 	}
-	return longest
+	return cmp.Or(feeds, venues)
 }
 
 // SinceKey is about how much of the watched camera a tap at some time must decode before its first picture. It is 0 unless a link lists that camera.

@@ -8,9 +8,7 @@ import (
 )
 
 // Stalls put a viewer back by up to mostRaise. It is calm once it has had none for calmAfter.
-const mostRaise = plan.SegmentTime / 2
-
-var calmAfter = Knob("CALM", 20) * time.Second
+const mostRaise, calmAfter = plan.SegmentTime / 2, 20 * time.Second
 
 // Aim is how far behind the camera this viewer should be: the feed's Delay, and more while its paths are poor.
 type Aim struct{ Delay, raised, calmAt time.Duration }

@@ -17,9 +17,9 @@ import (
 //
 // journal/on-schedule.md has the alternatives.
 
-var LandWithin = Knob("LAND", 90) * time.Millisecond
-
 const (
+	// landWithin is how long a tap waits for the parts that it is not to show, from the first answer on.
+	landWithin = 55 * time.Millisecond
 	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
 	inStep = 40 * time.Millisecond
 	// A part takes from leastPace to mostPace percent of its time. Nobody notices a tenth.
@@ -50,12 +50,17 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 		return false
 	}
 	if h.landsBy == 0 {
-		h.landsBy = max(c.Now, h.Due) + LandWithin
+		h.landsBy = max(c.Now, h.Due) + landWithin
 	}
 	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
 	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())
-	if waits = hidden >= whole && !c.Reached(h.landsBy); !waits {
+	switch overdue := c.Reached(h.landsBy); {
+	case overdue && h.Rescued: // the next segment may need a rescue too, and so all the time there is
+		hidden = 0
+	case overdue:
 		hidden = min(hidden, max(0, whole-1))
+	default:
+		waits = hidden >= whole
 	}
 	h.Lead = h.Feed.Time(media.PartNumber(hidden))
 	return waits
@@ -64,7 +69,7 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 // TooNear tells whether the next part must wait until more has been filmed, as at a camera's first picture or after a gap.
 func (h *Playhead) TooNear(c *clock.Clock, a *Aim, inHand time.Duration) bool {
 	least := min(a.Delay*7/10, mostGathered)
-	until := h.Feed.FilmedAt(h.Next) + h.Lead + least
+	until := h.Feed.FilmedAt(h.Next) + least
 	return h.Feed.Kind == media.Live && inHand < least && h.Due < until && !c.Reached(until)
 }
 

@@ -15,6 +15,7 @@ type Playhead struct {
 	Feed    proto.Feed
 	Rewound bool // it does not catch up with the camera
 	Cued    bool // it was given its take, and its start
+	Rescued bool // some part has been asked of a second path
 	Screen  screen
 	// Next is the first part that it has not been given, and due is when it needs that: the end of the last one, or the tap.
 	Next          media.PartNumber

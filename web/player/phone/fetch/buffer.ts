@@ -123,6 +123,13 @@ export class PartBuffer extends Playhead {
     return Math.max(0, this.plays(now, end) - now);
   }
 
+  /** How many parts on end are in hand. */
+  get whole(): number {
+    const pending = this.pending();
+    const lacking = pending.findIndex(({ part }) => !part.whole);
+    return lacking < 0 ? pending.length : lacking;
+  }
+
   playable(c: Clock): Fetch | undefined {
     const part = this.segments[0]?.parts[this.nextIndex];
     if (!part?.whole) return undefined;

@@ -63,6 +63,7 @@ export class Rescuer {
       if (helper) {
         [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];
         v.withdraw(a, d.at + 1);
+        v.rescued = true;
       } else {
         d.part.dealt = clock.now;
       }
@@ -89,7 +90,11 @@ export class Rescuer {
       const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
       if (slices === 0) continue;
       const [reach, plays] = [this.paths.reach(), v.plays(this.clock.now, at)];
-      const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * v.usualTime));
+      const since = Math.max(
+        part.dealt,
+        v.lead > 0 ? a.pieceAt : -Infinity,
+        Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * v.usualTime),
+      );
       const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
       const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
       const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
@@ -116,7 +121,9 @@ export class Rescuer {
     const sooner = ({ status }: Path) =>
       status.slack >= lead && (!busy || (!status.overloaded && status.slack >= late.status.slack + RESCUE_LEAD / 2));
     const entitled = (a: Path) =>
-      shareOn(grant, a.crosses) > STRAYED * shareOn(grant, late.crosses) && !a.status.overloaded && !this.debtOf(a);
+      shareOn(grant, a.crosses) > STRAYED * shareOn(grant, late.crosses) &&
+      !a.status.overloaded &&
+      (this.debtOf(a)?.at ?? Infinity) > d.at;
     return this.paths.all
       .filter((a) => sooner(a) || entitled(a))
       .filter(

@@ -1,6 +1,16 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
-import { GRANT_LIFE, Grade, NO_CEILING, PathState, REPAIR_TIME, SILENT_AFTER, Stage } from "../../generated";
-import { type Position, parseID } from "../../media";
+import {
+  GRANT_LIFE,
+  Grade,
+  KEY_WITHIN,
+  NO_CEILING,
+  PathState,
+  REPAIR_TIME,
+  SEGMENT_TIME,
+  SILENT_AFTER,
+  Stage,
+} from "../../generated";
+import { type Position, parseID, partTimeOf } from "../../media";
 import {
   type Duration,
   type EdgeID,
@@ -14,6 +24,7 @@ import {
   shareOn,
 } from "../../plan";
 import type { Clock } from "../clock";
+import { delayOf } from "../feed";
 import { Dialer } from "./dial";
 import { type Leg, NO_GRANT, type Route } from "./leg";
 import { ONE_RUNG, Path, type Reach } from "./path";
@@ -57,12 +68,16 @@ export class Paths {
   }
 
   /** The camera is as the second leg's edge lists it. */
-  cutOffAt(leg: Leg, { cameras } = leg) {
-    const { feed, take } = this.watchedID;
+  cutOffAt(leg: Leg, lister = leg) {
+    const { feed } = this.watchedID;
     const named = leg.cameras?.cutOff?.feeds.includes(feed);
     if (!leg.cameras?.cutOff?.all && !named) return;
-    const listed = cameras?.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
-    return listed ?? (named ? { feed, take: 0, front: 0 } : undefined);
+    return this.listed(lister) ?? (named ? { feed, take: 0, front: 0, keyAt: 0 } : undefined);
+  }
+
+  private listed({ cameras }: Leg) {
+    const { feed, take } = this.watchedID;
+    return cameras?.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
   }
 
   lagsBehind(leg: Leg, other: Leg) {
@@ -247,7 +262,20 @@ export class Paths {
   }
 
   liveDelay(): Duration {
-    return Math.max(0, ...this.all.map((a) => a.status.liveDelay));
+    const told = this.all.map((a) => a.status);
+    return Math.max(0, ...told.filter((s) => s.feed.take).map(delayOf)) || Math.max(0, ...told.map((s) => s.liveDelay));
+  }
+
+  /** About how much of the watched camera a tap must decode before its first picture. */
+  sinceKey(at: Duration): Duration {
+    for (const a of this.all) {
+      const camera = this.listed(a);
+      if (!camera) continue;
+      const since =
+        (((at + KEY_WITHIN - a.cameras!.zeroAt - camera.keyAt) % SEGMENT_TIME) + SEGMENT_TIME) % SEGMENT_TIME;
+      return since - (since % partTimeOf());
+    }
+    return 0;
   }
 
   describe(): PathReport[] {

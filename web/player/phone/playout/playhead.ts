@@ -1,26 +1,30 @@
-// When each part plays, and how far behind the camera that should be, as in playhead.go.
+// When each part plays, and how far behind the camera that should be, as in playhead.go and live.go.
 import {
-  AIM_FADE,
+  IN_STEP,
   Kind,
-  LEAST_LIVE_DELAY,
+  LAND_WITHIN,
   LEAST_PACE,
-  MOST_BUFFER,
   MOST_GATHERED,
-  MOST_RAISE,
-  MOST_STUCK,
+  MOST_PACE,
   MOST_UNEARNED,
+  NEAR_FOR,
+  STUCK_FOR,
   type Speed,
 } from "../../generated";
 import { type Position, indexOf, partTimeOf, partsOf, positionOf, seqOf } from "../../media";
 import { type Duration, div, stretch } from "../../plan";
 import type { Clock } from "../clock";
-import { type Feed, NO_FEED, filmedAt, nearest } from "../feed";
+import { type Dates, type Feed, NO_FEED, filmedAt } from "../feed";
+import type { Aim } from "./aim";
 
 export class Playhead {
   feed = NO_FEED;
   rewound = false;
   cued = false;
-  private stuck = 0;
+  rescued = false;
+  private landsBy: Duration = 0;
+  private allowedAt: Duration;
+  private inStepAt: Duration;
   next: Position = 0;
   partTime: Duration;
   started = false;
@@ -34,6 +38,7 @@ export class Playhead {
     readonly speed: Speed,
   ) {
     this.partTime = stretch(speed, this.usualTime);
+    this.allowedAt = this.inStepAt = due;
   }
 
   get perSegment(): number {
@@ -78,13 +83,6 @@ export class Playhead {
     return this.cut === 0 ? 0 : Math.min(Math.max(at - this.cut, 0), this.perSegment - this.indexAt(this.cut));
   }
 
-  pace(excess: Duration): void {
-    this.partTime = stretch(
-      this.speed,
-      Math.max(this.usualTime - div(Math.max(excess, 0), this.perSegment), div(this.usualTime * LEAST_PACE, 100)),
-    );
-  }
-
   protected step(now: Duration, empty: boolean): Duration {
     const plays = Math.max(this.due, now);
     this.stalls = [0, this.perSegment - 1].includes(this.nextIndex) ? 0 : this.stalls + plays - this.due;
@@ -111,30 +109,57 @@ export class Playhead {
     return this.perSegment - this.leftOut(this.start(i + 1)) + this.leftOut(this.start(i));
   }
 
+  private get scheduled(): boolean {
+    return this.feed.kind === Kind.Live && !this.rewound;
+  }
+
+  /** Sets a tap's lead, and tells whether to wait for more than the whole parts that are in hand. */
+  land(c: Clock, a: Aim, d: Dates, whole: number): boolean {
+    if (this.cued || !this.feed.kind) return false;
+    this.lead = 0;
+    if (!this.scheduled) return false;
+    const from = Math.max(c.now, this.due);
+    this.landsBy ||= from + LAND_WITHIN;
+    const late = from - d.filmed - a.at(c.now);
+    const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
+    const overdue = c.reached(this.landsBy);
+    this.lead = (overdue ? Math.min(hidden, this.rescued ? 0 : Math.max(0, whole - 1)) : hidden) * this.usualTime;
+    return !overdue && hidden >= whole;
+  }
+
   tooNear(c: Clock, a: Aim, inHand: Duration): boolean {
-    const least = Math.min(nearest(a.venue), MOST_GATHERED);
+    const least = Math.min(div(a.delay * 7, 10), MOST_GATHERED);
     const until = filmedAt(this.feed, this.next) + least;
     return this.feed.kind === Kind.Live && inHand < least && this.due < until && !c.reached(until);
   }
 
-  catchUp(now: Duration, a: Aim, surest: Feed, inHand: Duration, hasRoom: boolean): void {
-    const [aim, allowed] = [a.at(now), a.furthest()];
-    const follows = this.feed.kind === Kind.Live && !this.rewound && this.lead === 0;
-    const excess = follows ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0;
-    const stuck = excess > 0 && inHand < div(aim, 2);
-    this.stuck = stuck ? this.stuck + 1 : 0;
-    const makesDo = this.stuck >= MOST_STUCK && inHand >= div(aim, 4) && hasRoom;
-    if (makesDo)
-      this.pace(Math.min(excess, this.plays(now, this.next) - filmedAt(surest, this.next) - allowed + this.usualTime));
-    else this.pace(stuck ? 0 : excess);
+  /** Sets the speed of the next part. */
+  steer(now: Duration, a: Aim, d: Dates, inHand: Duration, hasRoom: boolean): void {
+    const [aim, plays, part] = [a.at(now), Math.max(now, this.due), this.usualTime];
+    const steers = this.scheduled && this.lead === 0;
+    let behind = steers ? Math.max(0, plays - d.filmed - aim) : 0;
+    let ahead = steers ? Math.max(0, d.due - IN_STEP - plays) : 0;
+    if (behind + aim <= a.furthest()) this.allowedAt = plays;
+    if (inHand < div(aim, 2) && (!this.stuck(plays) || !hasRoom || inHand < div(aim, 4))) behind = 0;
+    if (ahead === 0) this.inStepAt = plays;
+    else if (plays < this.inStepAt + NEAR_FOR) ahead = 0;
+    const wanted = part + div(ahead - behind, this.perSegment - this.nextIndex);
+    this.partTime = stretch(
+      this.speed,
+      Math.min(Math.max(wanted, div(part * LEAST_PACE, 100)), div(part * MOST_PACE, 100)),
+    );
+  }
+
+  private stuck(at: Duration): boolean {
+    return at >= this.allowedAt + STUCK_FOR;
   }
 
   /** Leaves out the end of the newest segment, if the viewing is stuck further back than is allowed. */
-  trim(now: Duration, a: Aim, surest: Feed, end: Position): void {
+  trim(now: Duration, a: Aim, d: Dates, end: Position): void {
     const [aim, allowed] = [a.at(now), a.furthest()];
-    const behind = this.plays(now, end) - filmedAt(surest, end);
+    const behind = this.plays(now, end) - d.filmed - (end - this.next) * this.usualTime;
     if (this.feed.kind !== Kind.Live) return;
-    if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
+    if (!this.stuck(this.due) || this.cut !== 0 || this.cued || behind <= allowed) return;
     const faster = this.partTime < stretch(this.speed, this.usualTime);
     const unearned = faster
       ? 0
@@ -142,27 +167,5 @@ export class Playhead {
     const most = Math.max(div(this.lost, this.usualTime), unearned);
     const parts = Math.min(div(behind - aim, this.usualTime) + 1, most, this.perSegment - 1);
     if (parts > 0) [this.cut, this.lost] = [end - parts, this.lost - parts * this.usualTime];
-  }
-}
-
-export class Aim {
-  venue: Duration = 0;
-  private raised: Duration = 0;
-  private raisedAt: Duration = 0;
-
-  extra(now: Duration): Duration {
-    return Math.max(0, this.raised - div(now - this.raisedAt, AIM_FADE));
-  }
-
-  at(now: Duration): Duration {
-    return Math.min(Math.max(this.venue, LEAST_LIVE_DELAY) + this.extra(now), MOST_BUFFER);
-  }
-
-  furthest(): Duration {
-    return Math.max(this.venue, LEAST_LIVE_DELAY) + MOST_RAISE;
-  }
-
-  raise(now: Duration, by: Duration): void {
-    [this.raised, this.raisedAt] = [Math.min(this.extra(now) + by, MOST_RAISE), now];
   }
 }

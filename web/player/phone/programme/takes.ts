@@ -4,7 +4,7 @@ import { type Challenge, Kind, OFF_AIR, OFF_AIR_SEQS, Removal, SEGMENT_TIME } fr
 import { parseID, partTimeOf, positionOf, seqOf } from "../../media";
 import { type Duration, MILLISECOND, div } from "../../plan";
 import { type Statement, isDissent, later, outdates } from "../../statement";
-import { type Feed, filmedAt } from "../feed";
+import { type Dates, type Feed, delayOf, filmedAt } from "../feed";
 import type { Path } from "../paths/path";
 import type { Paths } from "../paths/set";
 
@@ -154,9 +154,14 @@ export class Takes {
     };
   }
 
-  surest(feed: Feed, paths: Paths): Feed {
-    const words = paths.all.map((a) => a.status.feed).filter((word) => word.take === feed.take && this.fits(word));
-    return words.reduce((best, word) => (filmedAt(word, best.end) > filmedAt(best, best.end) ? word : best), feed);
+  dates(feed: Feed, delay: Duration, at: number, paths: Paths): Dates {
+    const d = { filmed: filmedAt(feed, at), due: filmedAt(feed, at) + delay };
+    for (const { status } of paths.all) {
+      if (status.feed.take !== feed.take || !this.fits(status.feed)) continue;
+      const filmed = filmedAt(status.feed, at);
+      [d.filmed, d.due] = [Math.max(d.filmed, filmed), Math.min(d.due, filmed + delayOf(status))];
+    }
+    return d;
   }
 
   private kept(take: number): Statement | undefined {
