@@ -112,7 +112,7 @@ func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim *playout.Aim) bool {
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		v.Set(stale, v.Segments[stale].Choice)
 		return true
-	case v.Feed.Take == 0 && n > 0 && c.Reached(v.Due) && c.Reached(v.Segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
+	case v.Feed.Take == 0 && n > 0 && c.Reached(v.Due) && c.Reached(v.Segments[0].Requested+plan.SegmentTime+2*ps.Nearest()): // no link has answered, so it taps anew
 		v.TapAgain()
 		return true
 	case v.Feed.Kind == media.Replay: // it plays in order, and so can only wait

@@ -88,5 +88,6 @@ func (p *Programme) Dates(feed proto.Feed, delay time.Duration, at media.PartNum
 			d = playout.Dates{Filmed: max(d.Filmed, word.FilmedAt(at)), Due: min(d.Due, word.FilmedAt(at)+word.DelayOr(a.Status.LiveDelay))}
 		}
 	}
-	return d
+	transit := p.paths.Nearest() / 2 // a link reads the phone's clock that much too early
+	return playout.Dates{Filmed: d.Filmed + transit, Due: d.Due + transit}
 }

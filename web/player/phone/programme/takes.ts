@@ -161,7 +161,8 @@ export class Takes {
       const filmed = filmedAt(status.feed, at);
       [d.filmed, d.due] = [Math.max(d.filmed, filmed), Math.min(d.due, filmed + delayOf(status))];
     }
-    return d;
+    const transit = div(paths.nearest(), 2);
+    return { filmed: d.filmed + transit, due: d.due + transit };
   }
 
   private kept(take: number): Statement | undefined {
