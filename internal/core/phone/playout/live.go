@@ -76,7 +76,7 @@ func (h *Playhead) TooNear(c *clock.Clock, a *Aim, inHand time.Duration) bool {
 // Steer sets the speed of the next part, so as to be on schedule by its segment's end. It is faster only while half of the aim is in hand.
 //
 // On a busy link a viewing may never have that, since it is sent each part only the link's slack before that plays. But the link does so
-// however fast it plays. So one that is stuck, and whose paths have room, makes do with a quarter.
+// however fast it plays. So one whose paths have room makes do with a quarter, if it is stuck or less than a part behind.
 func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duration, hasRoom bool) {
 	var behind, ahead time.Duration
 	aim, plays, part := a.At(now), max(now, h.Due), h.Feed.PartTime()
@@ -86,7 +86,7 @@ func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duratio
 	if behind+aim <= a.furthest() {
 		h.allowedAt = plays
 	}
-	if inHand < aim/2 && (!h.stuck(plays) || !hasRoom || inHand < aim/4) {
+	if makesDo := hasRoom && (h.stuck(plays) || behind < part); inHand < aim/4 || inHand < aim/2 && !makesDo {
 		behind = 0
 	}
 	if ahead == 0 {

@@ -140,7 +140,7 @@ export class Playhead {
     let behind = steers ? Math.max(0, plays - d.filmed - aim) : 0;
     let ahead = steers ? Math.max(0, d.due - IN_STEP - plays) : 0;
     if (behind + aim <= a.furthest()) this.allowedAt = plays;
-    if (inHand < div(aim, 2) && (!this.stuck(plays) || !hasRoom || inHand < div(aim, 4))) behind = 0;
+    if (inHand < div(aim, hasRoom && (this.stuck(plays) || behind < part) ? 4 : 2)) behind = 0;
     if (ahead === 0) this.inStepAt = plays;
     else if (plays < this.inStepAt + NEAR_FOR) ahead = 0;
     const wanted = part + div(ahead - behind, this.perSegment - this.nextIndex);
