@@ -28,7 +28,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Where the quality goes](where-quality-goes.md): taps and the ends of replays, and four cures that gained nothing.
 - [Spares](spares.md): a phone holds more paths than a plan can use, and gives none up to try another.
 - [One proof of what is current](one-proof.md): smaller, but slower for cold phones and dearer on the air. It lost.
-- [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before.
+- [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before. Its rule for falling back has been replaced.
+- [On schedule](on-schedule.md): a tap lands at the delay and screens stay in step, what that costs, and why it cannot start at its fair rung.
 - [Bytes beyond a partition](bytes-beyond-a-partition.md): why no rule bounds what two edges send while they cannot hear each other.
 - [Limits of the defences](limits-of-the-defences.md): what a stranger, a ticket or a stolen edge can still do, and which of that has a mend.
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.

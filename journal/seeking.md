@@ -98,6 +98,8 @@ The same instant in another angle is found from the dates in the list of feeds.
 
 ### Behind the camera
 
+Where a viewing starts and how it keeps its distance have since been [replaced](on-schedule.md).
+
 The venue sets how far behind the camera screens should be: `live_delay_s`, 2.5 s by default and 0.6 s at least. That time is the buffer from
 which a phone rides out a fault. A viewer's **aim** is that setting plus its recent stalls, which count for 1 s at most, and fade by 1 s a minute.
 

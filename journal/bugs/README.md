@@ -210,7 +210,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-32](n-phone-32-rescue-idles-main-path.md) | A rescue by an unmeasured path idles the main one | **Open** |
 | [N-phone-33](n-phone-33-needless-shedding.md) | Fans go two rungs under fair in a heavy scene that their buffers would outlast | Mended |
 | [N-phone-34](n-phone-34-weak-paths-shed-too-far.md) | Fans on weak paths go further under fair than they must | **Open** |
-| [N-rights-1](n-rights-1-thin-buffer-after-a-return.md) | Fans who waited for a camera keep a thin buffer | **Open** |
+| [N-rights-1](n-rights-1-thin-buffer-after-a-return.md) | Fans who waited for a camera keep a thin buffer | Mended |
 | [N-phone-40](n-phone-40-slow-motion-begins-again.md) | Slow motion threw away segments that would have come in time | Mended |
 | [N-phone-50](n-phone-50-cache-too-small.md) | A fast link drops segments that it is still sending | Mended |
 | [N-phone-51](n-phone-51-under-the-floor-and-still-stalling.md) | A fan who went under its floor went only to a rung that still stalled it | Mended |

@@ -64,7 +64,12 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Aim): boolean {
     v.set(stale, new Segment(v.segments[stale].choice, v.weight, v.feed.cadence));
     return true;
   }
-  if (v.feed.take === 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].choice.requested + SEGMENT_TIME + 2 * paths.nearest())) {
+  if (
+    v.feed.take === 0 &&
+    n > 0 &&
+    c.reached(v.due) &&
+    c.reached(v.segments[0].choice.requested + SEGMENT_TIME + 2 * paths.nearest())
+  ) {
     return v.tapAgain();
   }
   if (v.feed.kind === Kind.Replay) v.ended = v.next >= v.feed.end;
