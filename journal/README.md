@@ -40,6 +40,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.
+- [Rates to senders](rates-to-senders.md): an edge of a large venue reads only the rates that it needs.
 - [What messages cost on the air](cost-of-messages-on-air.md): 12% of a narrow radio and 25% of a wide one, in ns-3, and what gathering writes gained.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.

@@ -153,8 +153,9 @@ func workersFor(n *node.Node) int {
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(), obeyed: make(chan struct{}, 1),
-		handshakes: newHandshakes(workers), refusals: newRefusals(), locations: locations.NewServer(n),
+		handshakes: newHandshakes(workers), refusals: newRefusals(),
 	}
+	e.locations = locations.NewServer(n, e.ratedRadios)
 	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)
 	e.revocations, e.cannotJudge = ticketing.NewRevocations(n.DataDir, n.Keys.SetRevocations), e.missingFacts
 	e.dismissal, e.unsent = e.newSavedDismissal(), newUnsent(n.DataDir)

@@ -25,6 +25,15 @@ func (e *edge) locate(phone netip.Addr, viewer plan.ViewerID) (at locator.Place,
 	return at, true
 }
 
+// ratedRadios lists those that the edge sends on, or would if their senders failed. With no fresh plan that may be any, and it is nil.
+func (e *edge) ratedRadios() []plan.LinkID {
+	orders := e.orders.Load()
+	if orders == nil || e.now() >= orders.Born+plan.GrantLife {
+		return nil
+	}
+	return orders.Senders.Involving(e.id)
+}
+
 // followRoams comes between two ticks.
 func (w *worker) followRoams(now time.Duration) {
 	venue := w.node.Topology()

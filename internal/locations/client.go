@@ -2,7 +2,6 @@ package locations
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -21,6 +20,8 @@ const (
 	// perRequest stations fit MaxRequestBytes.
 	perRequest = 10_000
 	callWithin = 3 * time.Second
+	// mostAnswerBytes has room for the id of every radio.
+	mostAnswerBytes = 1 << 20
 )
 
 // ErrRefused means that an edge took all stations but some, which are wrong. To tell them again is of no use.
@@ -31,8 +32,9 @@ type Client struct {
 	node *node.Node
 	http *http.Client
 
-	lives     sync.Map // of each edge, by its address
+	answers   sync.Map // has each edge's last Answer, by its address
 	restarted atomic.Bool
+	told      told
 }
 
 // NewClient takes the locator's folder.
@@ -42,7 +44,7 @@ func clientOf(n *node.Node) *http.Client {
 	return &http.Client{Timeout: callWithin, Transport: &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Link), MaxConnsPerHost: 4, MaxIdleConnsPerHost: 4}}
 }
 
-// Tell sends some stations to every edge, and returns once one has them. An edge that misses them learns their places from the others.
+// Tell sends some stations to the edges, and returns once one has their places. An edge that misses those learns them from the others.
 func (c *Client) Tell(ctx context.Context, stations []Station) (refusals error) {
 	if len(stations) == 0 {
 		return c.tell(ctx, nil)
@@ -61,17 +63,18 @@ func (c *Client) Tell(ctx context.Context, stations []Station) (refusals error) 
 func (c *Client) Restarted() bool { return c.restarted.Swap(false) }
 
 func (c *Client) tell(ctx context.Context, stations []Station) (failures error) {
-	body, err := json.Marshal(Request{stations})
+	entries, err := c.told.encode(time.Now(), stations, c.node.Addresses().Radios)
 	if err != nil {
 		return err
 	}
 	edges := c.node.Venue().Edges
 	results := make(chan error, len(edges))
 	for _, e := range edges {
-		go func() { results <- c.post(context.WithoutCancel(ctx), e.Address, body) }()
+		go func() { results <- c.post(context.WithoutCancel(ctx), e.Address, entries) }()
 	}
 	for range edges {
 		if err = <-results; err == nil || errors.Is(err, ErrRefused) {
+			c.told.note(time.Now(), entries)
 			return err
 		}
 		failures = errors.Join(failures, err)
@@ -79,16 +82,19 @@ func (c *Client) tell(ctx context.Context, stations []Station) (failures error) 
 	return failures
 }
 
-func (c *Client) post(ctx context.Context, address string, body []byte) error {
-	var answer Answer
-	response, err := httpcall.Do(ctx, c.http, http.MethodPost, "https://"+address+URL, body, 1<<16)
+func (c *Client) post(ctx context.Context, address string, entries []entry) error {
+	var last, answer Answer
+	if stored, has := c.answers.Load(address); has {
+		last = stored.(Answer)
+	}
+	response, err := httpcall.Do(ctx, c.http, http.MethodPost, "https://"+address+URL, requestFor(last.Rated, entries), mostAnswerBytes)
 	if err == nil {
 		err = response.Decode(&answer)
 	}
 	if err != nil {
 		return err
 	}
-	if last, _ := c.lives.Swap(address, answer.Life); last != answer.Life {
+	if c.answers.Store(address, answer); last.Life != answer.Life {
 		c.restarted.Store(true)
 	}
 	if answer.Refused > 0 {

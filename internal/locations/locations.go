@@ -1,5 +1,5 @@
 // Package locations is the locator's interface: how the Wi-Fi tells the edges which phone is on which radio. It has the
-// client (client.go), and an edge's end (server.go), which also learns from the other edges (peers.go).
+// client (client.go, rates.go), and an edge's end (server.go), which also learns from the other edges (peers.go).
 package locations
 
 import (
@@ -53,6 +53,8 @@ type Answer struct {
 	Reasons []string `json:"reasons,omitempty"`
 	// Life changes when the edge restarts. A source that sees a new one should repeat all that it knows.
 	Life string `json:"life"`
+	// Rated has the ids of the radios whose rates the edge needs, in order. It is nil if it needs all.
+	Rated []plan.LinkID `json:"rated,omitzero"`
 }
 
 // ErrUnlisted is of news that is taken nonetheless: the phone is no longer where it was.

@@ -1,13 +1,16 @@
 package locations_test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -84,6 +87,42 @@ func TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium(t *testing.T) {
 	for _, s := range stations {
 		edge.Await(s.Address, s.Radio)
 	}
+}
+
+func TestANewRateGoesOnlyToTheEdgesThatAskForItsRadioAndARoamToAll(t *testing.T) {
+	r := rig.NewWiFi(t, venue.Locator{})
+	sender, other := r.StartLocations("e0", 0, 1), r.StartLocations("e1", 1)
+	client, stations := stadium(t, r)
+	phone, witness := stations[0], stations[1] // on L0 and L1
+	tell := func(kbps plan.Kbps) (atSender, atOther plan.Kbps) {
+		phone.Kbps, witness.Kbps = kbps, kbps
+		rig.Eventually(t, func() error { // it returns at the first answer, and edges pass each other a place with its rate
+			rig.Must(t, client.Tell(t.Context(), []locations.Station{phone, witness}))
+			return errors.Join(wantRate(sender, witness), wantRate(other, witness))
+		})
+		address := netip.MustParseAddr(phone.Address)
+		return sender.Find(address).Kbps, other.Find(address).Kbps
+	}
+	kbps := plan.Kbps(50_000)
+	rig.Eventually(t, func() error { // an edge is taken to need all rates until it has answered
+		if kbps++; kbps > 50_100 {
+			t.Fatal("the other edge is told every rate")
+		} else if atSender, atOther := tell(kbps); atSender != kbps || atOther == kbps {
+			return fmt.Errorf("the sender has %d and the other edge %d, of %d", atSender, atOther, kbps)
+		}
+		return nil
+	})
+	phone.Radio, phone.Since = "L2", time.Now()
+	if atSender, atOther := tell(20_000); atSender != 20_000 || atOther != 20_000 {
+		t.Errorf("after a roam to a radio for which neither asks, they have %d and %d", atSender, atOther)
+	}
+}
+
+func wantRate(edge rig.Locations, s locations.Station) error {
+	if at := edge.Find(netip.MustParseAddr(s.Address)); at.Kbps != s.Kbps {
+		return fmt.Errorf("%s has the rate %d, want %d", s.Address, at.Kbps, s.Kbps)
+	}
+	return nil
 }
 
 func BenchmarkTellAStadium(b *testing.B) {

@@ -15,7 +15,7 @@ import (
 
 func TestAnEdgeCatchesUpInAnswersOfBoundedSize(t *testing.T) {
 	const stations = mostChanges + 3*locator.PageSize
-	s, now := NewServer(nil), time.Now()
+	s, now := NewServer(nil, nil), time.Now()
 	for i := range stations {
 		if err := s.tell(now, locator.News{Station: fmt.Sprint(i), Place: &locator.Place{Known: true}, Since: now}); err != nil {
 			t.Fatal(err)
@@ -42,13 +42,13 @@ func TestAnEdgeCatchesUpInAnswersOfBoundedSize(t *testing.T) {
 func caughtUpWith(t *testing.T, s *Server) *Server {
 	peer := httptest.NewTLSServer(http.HandlerFunc(s.serveChanges))
 	defer peer.Close()
-	other := NewServer(nil)
+	other := NewServer(nil, nil)
 	other.catchUp(t.Context(), peer.Client(), peer.Listener.Addr().String())
 	return other
 }
 
 func TestAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
-	s, now, address := NewServer(nil), time.Now(), netip.MustParseAddr("10.0.0.0")
+	s, now, address := NewServer(nil, nil), time.Now(), netip.MustParseAddr("10.0.0.0")
 	for range mostChanges + 3*locator.PageSize {
 		address = address.Next()
 		_ = s.tell(now, locator.News{Address: address, Place: &locator.Place{Known: true}, Since: now})
@@ -59,7 +59,7 @@ func TestAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
 }
 
 func TestANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
-	s, other, address := NewServer(nil), NewServer(nil), netip.MustParseAddr("10.0.0.0")
+	s, other, address := NewServer(nil, nil), NewServer(nil, nil), netip.MustParseAddr("10.0.0.0")
 	place := func(count int) {
 		for range count {
 			address = address.Next()
@@ -95,7 +95,7 @@ func TestAnEdgeThatRestartsTakesAStadiumFromOneOtherAndOnlyTheRestFromEach(t *te
 		return address
 	}
 	for range edges {
-		s := NewServer(nil)
+		s := NewServer(nil, nil)
 		for i := range stations {
 			place(s, i)
 		}
@@ -103,14 +103,14 @@ func TestAnEdgeThatRestartsTakesAStadiumFromOneOtherAndOnlyTheRestFromEach(t *te
 		defer peer.Close()
 		client, others[peer.Listener.Addr().String()] = peer.Client(), s
 	}
-	own := []netip.Addr{place(NewServer(nil), stations-1)}
+	own := []netip.Addr{place(NewServer(nil, nil), stations-1)}
 	for address, s := range others {
 		for _, other := range others {
 			other.cursors[address] = cursor{s.life, s.table.Version()}
 		}
 		own = append(own, place(s, stations+len(own))) // no other has heard of it
 	}
-	restarted := NewServer(nil)
+	restarted := NewServer(nil, nil)
 	for address := range others {
 		restarted.ask(t.Context(), client, address)
 	}
@@ -133,7 +133,7 @@ func TestNoDateKeepsAnEdgeFromPassingPlacesOn(t *testing.T) {
 		if err := json.Unmarshal([]byte(`{"address": "10.0.0.1", "mac": "020000000001", "since": "`+since+`"}`), &odd); err != nil {
 			t.Fatal(err)
 		}
-		s, now, address := NewServer(nil), time.Now(), netip.MustParseAddr("10.0.0.2")
+		s, now, address := NewServer(nil, nil), time.Now(), netip.MustParseAddr("10.0.0.2")
 		_ = odd.TellTo(s.tell, now, nil)
 		_ = s.tell(now, locator.News{Address: address, Place: &locator.Place{Known: true}, Since: now})
 		if !caughtUpWith(t, s).Find(address).Known {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/walk"
@@ -18,8 +19,9 @@ import (
 
 // Server is one edge's table of locations. It is safe for concurrent use.
 type Server struct {
-	node *node.Node
-	life string // tells this table's versions from an earlier one's
+	node  *node.Node
+	life  string // tells this table's versions from an earlier one's
+	rated func() []plan.LinkID
 
 	// Heard has the radios that any news has named.
 	Heard walk.Ear
@@ -33,9 +35,9 @@ type Server struct {
 	behind  map[string]bool
 }
 
-// NewServer knows nothing.
-func NewServer(n *node.Node) *Server {
-	return &Server{node: n, life: rand.Text(), table: locator.New(), cursors: map[string]cursor{}, behind: map[string]bool{}}
+// NewServer knows nothing. rated gives each Answer's.
+func NewServer(n *node.Node, rated func() []plan.LinkID) *Server {
+	return &Server{node: n, rated: rated, life: rand.Text(), table: locator.New(), cursors: map[string]cursor{}, behind: map[string]bool{}}
 }
 
 // Find tells where an address is.
@@ -74,7 +76,7 @@ func (s *Server) serveNews(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf(`want {"stations": [...]} in at most %d MiB: %v`, MaxRequestBytes>>20, err), http.StatusBadRequest)
 		return
 	}
-	answer := Answer{Life: s.life}
+	answer := Answer{Life: s.life, Rated: s.rated()}
 	now, radios := time.Now(), s.node.Addresses().Radios
 	for i, station := range request.Stations {
 		// Of two that are undated, the later in the list stands.

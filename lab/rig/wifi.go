@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -35,13 +36,13 @@ type Locations struct {
 	rig *Rig
 }
 
-// StartLocations starts one with an empty table.
-func (r *Rig) StartLocations(name string) Locations {
+// StartLocations starts one with an empty table. It asks for the rates of some radios, or of all if it is given none.
+func (r *Rig) StartLocations(name string, rated ...plan.LinkID) Locations {
 	n := r.open(name)
 	self, _ := r.Venue.Edge(name)
 	listener, err := relay.Port(n.Keys.ServerTLS(trust.Link, trust.Locator)).Listen(self.Address)
 	Must(r.t, err)
-	server, mux := locations.NewServer(n), http.NewServeMux()
+	server, mux := locations.NewServer(n, func() []plan.LinkID { return rated }), http.NewServeMux()
 	server.Mount(mux)
 	r.run(n, func(ctx context.Context) error {
 		var learning sync.WaitGroup

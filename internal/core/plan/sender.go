@@ -60,6 +60,17 @@ func (all Senders) Of(link LinkID) (Sender, bool) {
 	return all[i], true
 }
 
+// Involving lists the links of which an edge is the sender or the backup. It is never nil.
+func (all Senders) Involving(edge EdgeID) []LinkID {
+	links := []LinkID{}
+	for _, s := range all {
+		if s.Edge == edge || s.Backup == edge {
+			links = append(links, s.Link)
+		}
+	}
+	return links
+}
+
 // find needs no search where links are numbered from 0 on, as init numbers them.
 func (all Senders) find(link LinkID) (int, bool) {
 	if int(link) < len(all) && all[link].Link == link {
