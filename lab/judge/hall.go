@@ -43,8 +43,8 @@ func payload(wire plan.Kbps) plan.Kbps { return plan.Kbps(payloadShare * float64
 // everyEdgeIsDown is the only way in which edges' faults change the optimum.
 func everyEdgeIsDown(s *scenario.Scenario, t float64) bool {
 	well := s.Edges
-	for _, i := range s.Faults() {
-		if e := &s.Events[i]; e.InForce(t) && s.IsEdge(e.Node) {
+	for _, i := range s.EdgeFaults() {
+		if s.Events[i].InForce(t) {
 			well--
 		}
 	}

@@ -17,6 +17,7 @@ type index struct {
 	byViewer [][]int
 	byLink   [][]int
 	faults   []int
+	ofEdges  []int
 	viewings []Viewing
 }
 
@@ -40,6 +41,8 @@ func (s *Scenario) index() *index {
 			x.faults = append(x.faults, i)
 			if link, ok := x.links[e.Node]; ok {
 				x.byLink[link] = append(x.byLink[link], i)
+			} else if s.IsEdge(e.Node) {
+				x.ofEdges = append(x.ofEdges, i)
 			}
 		}
 		for _, events := range x.byViewer {
@@ -144,6 +147,9 @@ func (s *Scenario) EventsOf(viewer int) []int { return s.index().byViewer[viewer
 
 // Faults lists the positions in Events of every fault. The caller must not change the list.
 func (s *Scenario) Faults() []int { return s.index().faults }
+
+// EdgeFaults lists those of the Edges. The caller must not change the list.
+func (s *Scenario) EdgeFaults() []int { return s.index().ofEdges }
 
 // FaultsOf lists the positions in Events of one link's faults. The caller must not change the list.
 func (s *Scenario) FaultsOf(link plan.LinkID) []int { return s.index().byLink[link] }
