@@ -14,15 +14,16 @@ import (
 // host is a Link as its parts see it. admission.Link, schedule.Link and ceiling.Link say what its methods do.
 type host struct{ l *Link }
 
-func (h host) Store() schedule.Store                 { return h.l.Store }
-func (h host) Governor() *overload.Governor          { return h.l.Governor }
-func (h host) Claims() loan.Board                    { return h.l.Claims }
-func (h host) Bookable() plan.Kbps                   { return h.l.bookable() }
-func (h host) Overloaded() bool                      { return h.l.ceiling.LowestOnly() || h.l.Governor.Overloaded() }
-func (h host) LowestOnly() bool                      { return h.l.lowestOnly() }
-func (h host) Leaving(now time.Duration) bool        { return h.l.leaving(now) }
-func (h host) RoamersAir(now time.Duration) plan.Air { return h.l.roamersAir(now) }
-func (h host) Close(p *schedule.Path)                { h.l.Closed(pathOf(p)) }
+func (h host) Store() schedule.Store          { return h.l.Store }
+func (h host) Governor() *overload.Governor   { return h.l.Governor }
+func (h host) Claims() loan.Board             { return h.l.Claims }
+func (h host) Bookable() plan.Kbps            { return h.l.bookable() }
+func (h host) Overloaded() bool               { return h.l.ceiling.LowestOnly() || h.l.Governor.Overloaded() }
+func (h host) LowestOnly() bool               { return h.l.lowestOnly() }
+func (h host) Leaving(now time.Duration) bool { return h.l.leaving(now) }
+func (h host) Close(p *schedule.Path)         { h.l.Closed(pathOf(p)) }
+
+func (h host) Roamers(now time.Duration) (int, plan.Air) { return h.l.roamers(now) }
 
 func (h host) Preface(now time.Duration, to *schedule.Path) {
 	if p := pathOf(to); p.hasNews(now) {

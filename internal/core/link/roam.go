@@ -74,14 +74,24 @@ func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
 	}
 }
 
-// roamersAir is how much of the other traffic may have been theirs.
-func (l *Link) roamersAir(now time.Duration) (air plan.Air) {
+// calm is the most that a radio's usual time has been since a roamerLife before its roamers came, and when it was.
+type calm struct {
+	air plan.Air
+	at  time.Duration
+}
+
+// roamers counts them, and says how much of the usual time they may have taken. No more can come back than there was before.
+func (l *Link) roamers(now time.Duration) (count int, air plan.Air) {
 	for _, p := range l.paths {
 		if now < p.viewer.roamerUntil && p.sched.Oldest {
-			air += roamerAir
+			count++
 		}
 	}
-	return min(air, l.settings.Air-l.estimator.Radio.Usual())
+	usual := l.estimator.Radio.Usual()
+	if usual >= l.calm.air || count == 0 && now > l.calm.at+roamerLife {
+		l.calm = calm{usual, now}
+	}
+	return count, min(plan.Air(count)*roamerAir, l.calm.air-usual)
 }
 
 // usualAir is what the plan is told. It has as much of the roamers' time as the lowest rung for everybody needs.
@@ -93,7 +103,8 @@ func (l *Link) usualAir(now time.Duration) plan.Air {
 		}
 	}
 	usual := l.estimator.Radio.Usual()
-	return min(max(usual, lowest+lowest/notableChange), usual+l.roamersAir(now))
+	_, taken := l.roamers(now)
+	return min(max(usual, lowest+lowest/notableChange), usual+taken)
 }
 
 // TellSolo takes in what the Wi-Fi says of a path's solo rate, headers included.

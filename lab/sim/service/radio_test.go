@@ -1,6 +1,7 @@
 package service
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -105,5 +106,33 @@ func TestManyFansWhoFadeTogetherLeaveTheOthersFair(t *testing.T) {
 	}
 	for network := uint64(1); network <= 20 && !t.Failed(); network++ {
 		h.holds(t, network)
+	}
+}
+
+// Two radios die, and all their fans crowd onto the one between them, which another edge sends on. It has room for about three in four of them.
+func TestStrongPhonesPlayOnWhenDeadRadiosOverfillTheirs(t *testing.T) {
+	t.Parallel()
+	const networks = 4
+	var wait float64
+	for network := range uint64(networks) {
+		dice, h := rand.New(rand.NewPCG(network, 0)), newHall(30)
+		h.Edges, h.LiveDelayS, h.Locator = 3, 1.5, scenario.Locator{AfterS: 1, RateEveryS: 1}
+		for i, id := range []string{"L0", "L1", "L2"} {
+			h.Links = append(h.Links, scenario.Link{ID: id, Kbps: 1_000_000, Air: 0.88, BusyPercent: 10})
+			if i != 1 {
+				h.add(scenario.Event{AtS: 18.2, Do: scenario.Rate, Node: id, Silent: true, ForS: 11})
+			}
+			for range 20 + i%2*16 {
+				solo := 28_000 * plan.Kbps(1+dice.IntN(6))
+				if fan := h.seat(scenario.Paths{id: solo}, 0); i != 1 {
+					h.add(scenario.Event{AtS: 18.3, Do: scenario.Move, Viewer: fan, Paths: scenario.Paths{}})
+					h.add(scenario.Event{AtS: 18.9 + 0.8*dice.Float64(), Do: scenario.Move, Viewer: fan, Paths: scenario.Paths{"L1": solo * 2 / 3}})
+				}
+			}
+		}
+		wait += h.play(t, network+1).Measures["covered_wait_p99_s"] / networks
+	}
+	if wait == 0 || wait > 1.1 { // 1.4 s if all wait alike
+		t.Errorf("the strong phones wait %.2f s", wait)
 	}
 }

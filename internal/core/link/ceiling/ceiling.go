@@ -34,8 +34,8 @@ type Link interface {
 	SoloKbps(plan.ViewerID) plan.Kbps
 	// LowestOnly tells whether it lacks the processor time or the supply for more than the lowest rung.
 	LowestOnly() bool
-	// RoamersAir is how much of a radio's other traffic may have been that of phones which have since been located on it.
-	RoamersAir(now time.Duration) plan.Air
+	// Roamers counts the phones that have lately been located on a radio, and says how much of its other traffic may have been theirs.
+	Roamers(now time.Duration) (int, plan.Air)
 }
 
 // Controller is one link's. It is not safe for concurrent use.
@@ -49,6 +49,7 @@ type Controller struct {
 	// These are of the plan in force.
 	demand demand
 	air    airDemand
+	crowd  crowd
 	// These are as of the last review. neediest is the viewer whose piece sets the slack, if any.
 	slack                time.Duration
 	limit, neediestLimit limit
@@ -97,9 +98,10 @@ func (c *Controller) Review(now time.Duration, viewers int, last ledger.Slot) {
 		return
 	}
 	c.slack, c.neediest = s.Slack(now, viewers, liars, c.roomy(last))
-	if c.neediestLimit = c.limitFor(now, c.slack); c.estimator.Radio != nil {
-		s.ReviewTurns(now, c.slack, c.link.RoamersAir(now))
+	if c.estimator.Radio != nil {
+		c.reviewRadio(now, viewers)
 	}
+	c.neediestLimit = c.limitFor(now, c.slack)
 	others := c.slack
 	if c.setLimit(c.neediestLimit); liars == 0 {
 		others, _ = s.Slack(now, viewers, 1, c.roomy(last))

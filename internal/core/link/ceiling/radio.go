@@ -13,8 +13,8 @@ import (
 // Other traffic can take far more than its mean for seconds, and a new ceiling takes a segment to change what phones ask for. So a radio
 // gives way early, and it is those who take the most time that do, whatever their rungs. They go down to their floors, which are promise 5, to
 // keep the buffers full. They go further only if the fans would otherwise stall for long, which is worse. And if even the lowest
-// rung for all would run them dry, or is so heavy that the usual time cannot carry it, the dearest wait, and not everybody. Fans who have just
-// tapped or roamed have no floor, and are the first to wait.
+// rung for all would run them dry, or is so heavy that the usual time cannot carry it, the dearest wait, and not everybody (places.go).
+// Fans who have just tapped or roamed have no floor.
 
 // These are parts of the live delay.
 const (
@@ -24,8 +24,6 @@ const (
 	aimInHand, aimWithin = 0.6, 3 * plan.SegmentTime / 2
 	// A path that is astray begins again at the lowest rung once it lacks so much.
 	astrayLack = 0.65
-	// The dearest wait only once the radio lacks so much.
-	deferringLack = 0.5
 )
 
 // bearable is the stall that a radio risks before it goes under the floors: half of what promise 5 allows. Most runs of other traffic end sooner than forecast.
@@ -37,19 +35,23 @@ func borrowing(air plan.Air) plan.Air { return air * 5 / 4 }
 // step is a viewer's giving up a rung that costs it some time.
 type step struct{ costs, saves plan.Air }
 
+func dearestFirst(a, b step) int { return cmp.Compare(b.costs, a.costs) }
+
 // airDemand is what the plan in force asks of a radio.
 type airDemand struct {
-	// It takes load, and would take lowest at the lowest rung.
-	load, lowest plan.Air
-	// steps are the ways in which its viewers could take less, down to their floors. lastSteps go on from there, and places are their
-	// lowest rungs. Each list has the dearest first.
-	steps, lastSteps, places []step
+	load plan.Air
+	// steps are the ways in which its viewers could take less, down to their floors. lastSteps go on from there. Each list has the dearest first.
+	steps, lastSteps []step
 }
 
-// costOf is the time that a viewer's share would take at some rung. No two viewers' are quite the same, or all equals would give way at once.
+// costOf is the time that a viewer's share would take at some rung.
 func (c *Controller) costOf(g plan.Grant, rung plan.Rung) plan.Air {
-	air := plan.AirOf(g.On(c.id)*c.ladder[rung]/c.ladder[g.Rung], c.link.SoloKbps(g.Viewer))
-	return air + plan.Air(g.Viewer%61)
+	return c.airOf(g.Viewer, g.On(c.id)*c.ladder[rung]/c.ladder[g.Rung])
+}
+
+// airOf is not quite the same for any two viewers, or all equals would give way at once.
+func (c *Controller) airOf(id plan.ViewerID, kbps plan.Kbps) plan.Air {
+	return plan.AirOf(kbps, c.link.SoloKbps(id)) + plan.Air(id%61)
 }
 
 // floorOf is the rung that a viewer keeps while it can. One that has just tapped or roamed is promised none.
@@ -62,16 +64,15 @@ func floorOf(now time.Duration, v *schedule.Viewer, g plan.Grant) plan.Rung {
 
 func (c *Controller) listSteps(now time.Duration, grants []plan.Grant) {
 	r := &c.air
-	r.load, r.lowest, r.steps, r.lastSteps, r.places = 0, 0, r.steps[:0], r.lastSteps[:0], r.places[:0]
+	r.load, r.steps, r.lastSteps = 0, r.steps[:0], r.lastSteps[:0]
 	for _, g := range grants {
 		if g.On(c.id) == 0 || g.Rung > c.ladder.Top() {
 			continue
 		}
-		place := c.costOf(g, 0)
-		r.load, r.lowest, r.places = r.load+c.costOf(g, g.Rung), r.lowest+place, append(r.places, step{place, place})
+		r.load += c.costOf(g, g.Rung)
 		floor := g.Floor()
 		if v := c.link.Scheduled(g.Viewer); v != nil {
-			v.LowestAir, floor = place, floorOf(now, v, g)
+			floor = floorOf(now, v, g)
 		}
 		for rung := g.Rung; rung > 0; rung-- {
 			if s := (step{c.costOf(g, rung), c.costOf(g, rung) - c.costOf(g, rung-1)}); rung > floor {
@@ -81,8 +82,8 @@ func (c *Controller) listSteps(now time.Duration, grants []plan.Grant) {
 			}
 		}
 	}
-	for _, steps := range [...][]step{r.steps, r.lastSteps, r.places} {
-		slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(b.costs, a.costs) })
+	for _, steps := range [...][]step{r.steps, r.lastSteps} {
+		slices.SortStableFunc(steps, dearestFirst)
 	}
 }
 
@@ -99,17 +100,16 @@ func (c *Controller) radioLimit(now, slack time.Duration) limit {
 		usable /= weight
 	}
 	room := min(plan.Air(usable*float64(c.estimator.BookableAir())), leaving(time.Duration(aimInHand*float64(delay)), aimWithin))
-	if r.load*3/2 <= room {
-		return limit{ceiling: proto.NoCeiling}
+	found, load := limit{ceiling: proto.NoCeiling}, r.load
+	if c.scheduler.Lacking(inHand) > deferringLack {
+		found.deferred = c.deferral(now, inHand, borrowing(leaving(0, plan.SegmentTime)))
 	}
-	found, load := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load
+	if load*3/2 <= room {
+		return found
+	}
+	found.ceiling = proto.CeilingAt(plan.MaxRungs - 1)
 	found.under, load = shed(r.steps, load, room)
 	found.floorsUnder, _ = shed(r.lastSteps, load, max(room, borrowing(leaving(-bearable, plan.SegmentTime))))
-	if c.scheduler.Lacking(inHand) > deferringLack {
-		fits := min(plan.Air(float64(radio.Usual())/weight), borrowing(leaving(0, plan.SegmentTime)))
-		found.deferred.Unsettled, _ = shed(r.places, r.lowest, fits)
-		found.deferred.Settled, _ = shed(r.places, r.lowest, fits+c.link.RoamersAir(now)) // what roamers took will be free again
-	}
 	return found
 }
 

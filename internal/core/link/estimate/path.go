@@ -100,7 +100,12 @@ func (p *Path) could(now time.Duration, measured plan.Kbps) plan.Kbps {
 }
 
 // HasRoom tells whether its socket is worth a write, and Left how many bytes it takes.
-func (p *Path) HasRoom() bool { return p.rate.Room() > 0 }
+func (p *Path) HasRoom() bool { return p.rate.Room() > 0 && !p.dark() }
+
+// dark tells whether its phone has most likely left the radio. What it was sent is then in no queue, and more would only wait for TCP's back-off.
+func (p *Path) dark() bool {
+	return p.link.window != nil && p.Quiet() > proto.RepairTime*3/2+2*p.RTT
+}
 
 // Left may be over 0 although the path has no room.
 func (p *Path) Left() int { return p.rate.Left() }
@@ -148,7 +153,7 @@ func (p *Path) Polled(now time.Duration, reading pathrate.Reading) {
 	p.rate.Polled(now, reading)
 	if w := p.link.window; w != nil {
 		w.Polled(now, &p.flow, p.Airtime(arrived), p.Airtime(reading.Pending()), p.rate.RoundTrip())
-		if p.learnSolo(now, reading, arrived); reading.Choked {
+		if p.learnSolo(now, reading, arrived); reading.Choked || p.dark() {
 			w.Drop(&p.flow)
 		}
 	}

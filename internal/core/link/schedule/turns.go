@@ -20,18 +20,20 @@ import (
 const (
 	// The radio's queue grows once fans lack borrowLack of the live delay, and is mostWidened longer when they have nothing in hand.
 	borrowLack, mostWidened = 0.65, 2.5
-	// It grows crowdLack sooner while roamers take over crowdAir, since each that has yet to be located has a turn of every round.
-	crowdLack, crowdAir = 0.15, plan.AllAir / 10
+	// It grows crowdLack sooner while a crowd of roamers takes over crowdAir, since each that has yet to be located has a turn of every round.
+	crowdLack, crowd, crowdAir = 0.15, 3, plan.AllAir / 10
 	// It is shorter by mostNarrowed once a path is narrowedBehind the others, or behind GatheredLack if they have more in hand.
 	mostNarrowed, narrowedBehind = 0.5, 800 * time.Millisecond
 	// Each hundredth of the radio's time that a path needs puts it leadPerPercent early, up to mostLead.
 	leadPerPercent, mostLead = 100 * time.Millisecond, 3 * plan.Slot
-	// It puts an unsettled one yieldPerPercent late, while a settled one lacks dryLack of the live delay. mostYield starves nobody.
-	yieldPerPercent, mostYield, dryLack = 250 * time.Millisecond, 400 * time.Millisecond, 0.75
+	// It puts an unsettled one yieldPerPercent late, while a settled one lacks dryLack of the live delay. That is at most one in yieldShare of what
+	// the delay has beyond a slot, which is less than the settled one has in hand. So it starves nobody.
+	yieldPerPercent, yieldShare, dryLack = 250 * time.Millisecond, 5, 0.75
 )
 
 // ReviewTurns sizes a radio's queue, and finds whether settled fans are running dry. Paths with less than the link's slack say nothing of the rest.
-func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers plan.Air) {
+// A link that intrudes on another sender's radio keeps its queue short.
+func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int, intrudes bool) {
 	starved, others := proto.MostBuffer, proto.MostBuffer
 	s.dry = false
 	for _, p := range s.queue {
@@ -49,11 +51,11 @@ func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers plan.Air) {
 	}
 	behind := min(others, time.Duration((1-GatheredLack)*float64(s.LiveDelay))) - starved
 	narrowing := min(max(float64(behind)/float64(narrowedBehind), 0), 1)
-	if s.Estimator.Deserted(now) {
+	if intrudes {
 		narrowing = 1
 	}
 	lack := s.Lacking(others) - borrowLack
-	if roamers > crowdAir {
+	if roamers >= crowd && s.Estimator.Air-s.Estimator.Radio.Usual() > crowdAir {
 		lack += crowdLack
 	}
 	widening := mostWidened * min(max(lack/(1-borrowLack), 0), 1)
@@ -78,7 +80,7 @@ func (s *Scheduler) yield(now time.Duration, p *Path, rung plan.Rung) time.Durat
 	if s.Estimator.Radio == nil || !s.dry || p.Viewer.Settled(now) {
 		return 0
 	}
-	return min(mostYield, time.Duration(s.needs(p, rung)*float64(yieldPerPercent)))
+	return min(max(0, s.LiveDelay-plan.Slot)/yieldShare, time.Duration(s.needs(p, rung)*float64(yieldPerPercent)))
 }
 
 // aheadOf is the granted path whose lead puts it furthest before the most urgent one, or else that. Nothing goes before a fan who is about to wait.
