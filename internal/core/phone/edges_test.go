@@ -267,6 +267,30 @@ func TestAPhonePlaysSoonAfterAGapBetweenRadios(t *testing.T) {
 	}
 }
 
+// The backup has no grant, so a phone that went there would have to dial once more, or begin its next segment at the lowest rung.
+func TestAPhoneThatRoamsGoesOnAtItsOwnEdge(t *testing.T) {
+	t.Parallel()
+	for gap := 1500 * ms; gap < 3*time.Second; gap += 130 * ms {
+		v := watchingVenue(t, 1, 10*time.Second)
+		v.links[0].conn.mute = true
+		for _, cut := range []bool{true, false} {
+			for _, n := range v.links {
+				n.cut = cut
+			}
+			if cut {
+				v.run(gap)
+			}
+		}
+		v.watch = func(work phone.Work) {
+			if i := slices.IndexFunc(work.Sends, func(s phone.Send) bool { return s.Edge != edges[0] }); i >= 0 {
+				t.Errorf("after a gap of %v it wrote to edge %d", gap, work.Sends[i].Edge)
+			}
+		}
+		v.run(10 * time.Second)
+		v.wantSettled()
+	}
+}
+
 func TestANewAddressCostsNoStall(t *testing.T) {
 	t.Parallel()
 	eachVenue(t, "new address", func(t *testing.T, v *venue) {

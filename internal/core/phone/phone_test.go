@@ -83,6 +83,25 @@ func TestAFailingLinkCostsALiveViewingNoStall(t *testing.T) {
 	}
 }
 
+// The bytes of a wire that has just slowed wait in the network, where its link's slack does not count them. The other link is busy too.
+func TestAWaitingFanLeavesALinkThatOnlySaysItIsBusy(t *testing.T) {
+	t.Parallel()
+	for at := 5 * time.Second; at < 7*time.Second; at += 450 * ms {
+		h := newHall(t, 2, live(1, 0, 0))
+		h.run(100 * ms)
+		h.tap("main")
+		h.run(at)
+		h.links[0].lie = says(func(m *proto.Status) { m.Slack = 350 * ms })
+		h.links[1].lie = func(h *hall, message proto.Message) bool {
+			_, video := message.(*proto.Piece)
+			return says(func(m *proto.Status) { m.Slack = 150 * ms })(h, message) && !video
+		}
+		if h.run(4 * time.Second); h.longestStall() > 300*ms || h.endOf(h.last()) < h.now-300*ms {
+			t.Errorf("at %v: %s", at, h.story())
+		}
+	}
+}
+
 func TestALinkThatAlteredBytesIsUsedAgainOnceItStops(t *testing.T) {
 	t.Parallel()
 	h := newSeat(t)

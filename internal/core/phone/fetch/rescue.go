@@ -80,6 +80,10 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		if owed <= now {
 			b.paths.Miss(c, a, owed)
 		}
+		// A link whose wire has just slowed does not know of the queue there. One with no plan serves by seniority, so its slack is not this fan's.
+		if stalled := now - b.Due; b.Started && stalled > 0 && a.Status.Slack+stalled > rescueLead/2 && a.Status.Planned && !a.Status.Overloaded {
+			busy = false
+		}
 		helper := b.helperFor(now, a, d, busy)
 		if helper != nil {
 			part.owed[helper.Slot], helper.Outdated = part.owed[helper.Slot]|d.slices, true

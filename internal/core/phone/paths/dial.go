@@ -83,13 +83,20 @@ func (d *dialer) giveUp(c *clock.Clock, dead bool) bool {
 	if over && d.stage == connecting && !d.hurried {
 		d.misses++
 	}
-	if dead && d.misses%patientEvery != patientEvery-1 {
-		d.quickUntil = c.Now + quickFor
+	if dead {
+		d.hurry(c.Now + quickFor)
 	}
 	if over {
 		d.stage, d.failed, d.redials, d.dialAt = idle, true, false, c.Now
 	}
 	return over
+}
+
+// hurry follows the silence of a connection that worked.
+func (d *dialer) hurry(until time.Duration) {
+	if d.misses%patientEvery != patientEvery-1 {
+		d.quickUntil = until
+	}
 }
 
 // dial tells whether to dial now. Only one of a path's two dials is patient at a time, so that the other soon finds a network that has returned.

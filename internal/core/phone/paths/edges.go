@@ -163,6 +163,9 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if missed {
 		a.waryUntil = a.MissedAt + waryFor
 	}
+	if failing && a.wasDark() {
+		ps.rejoin(c, a)
+	}
 	redials := ps.redial(c, a, watching)
 	if ps.scout(c, a, failing) {
 		return
@@ -171,7 +174,8 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if ready && a.missesPlans() { // a standby is told only once, which may have been before that
 		a.hearPlacement(a.standby)
 	}
-	if ready && (failing || !ps.wouldLoseVideo(a) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.repairedAt)))) {
+	returns := a.stage == handshaking && !c.Reached(a.dialAt+answerWithin) // its own edge is about to welcome it too
+	if ready && !returns && (failing || !ps.wouldLoseVideo(a) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.repairedAt)))) {
 		ps.changeOver(c.Now, a)
 		ps.Regrade(c, watching)
 		failing = false
@@ -220,7 +224,9 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		ps.dropStandby(a)
 	}
 	if wanted && a.standby == nil && c.Reached(a.wantedAt+delay) {
-		a.standby = a.newStandby(others[0])
+		if a.standby = a.newStandby(others[0]); failing {
+			a.standby.hurry(a.Heard + proto.HangUpAfter) // most roams are over by then
+		}
 	}
 	s := a.standby
 	if s == nil {
@@ -240,7 +246,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	} else if !seeks && s.stage == idle { // or while there were no plans
 		s.dialAt = min(s.dialAt, c.Now+s.spread(unhurried))
 	}
-	queued := !failing && s.stage == connecting && !c.Reached(s.dialAt+2*a.Status.RoundTrip) // the answer waits behind the path's own video
+	queued := !failing && s.stage == connecting && !c.Reached(s.dialAt+4*a.Status.RoundTrip) // the answer waits behind video, and the round trip may be growing
 	if !queued && s.giveUp(c, false) {
 		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue
 			s.lost(c.Now, unhurried)

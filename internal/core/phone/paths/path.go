@@ -222,6 +222,9 @@ func (a *Path) hangUpAt() time.Duration {
 	if a.Status.Overloaded {
 		return a.Heard + proto.OverloadedHangUp
 	}
+	if s := a.standby; s != nil && s.failed && s.stage == connecting { // no edge answers, so the two take turns to look for the network (redial.go)
+		return max(a.silentAt(), s.dialAt+connectWithin/2)
+	}
 	return a.Heard + proto.HangUpAfter
 }
 

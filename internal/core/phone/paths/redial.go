@@ -16,6 +16,9 @@ import (
 //
 // So a storm costs one handshake for each phone before all play (journal/reconnection-storm.md).
 
+// A phone that has been between radios redials its own edge too. Its old connection waits for TCP's back-off, which lasts about as long again as
+// the gap did, and at the backup it would have no grant (journal/faults-at-one-second.md).
+
 // redialAlone is how long a redial that TCP has answered has to itself. An edge that hangs resets nothing, so this one is only busy.
 const redialAlone = 2 * answerWithin
 
@@ -59,4 +62,19 @@ func (ps *Set) redial(c *clock.Clock, a *Path, watching bool) bool {
 		ps.Dials = append(ps.Dials, a.Route())
 	}
 	return true
+}
+
+// wasDark tells whether TCP has just answered a standby that had gone unanswered. Then most likely no edge has failed, and the phone was between radios.
+func (a *Path) wasDark() bool {
+	s := a.standby
+	return s != nil && s.failed && s.stage == handshaking && a.dialAt < s.dialAt && a.stage != handshaking && !a.OnProbation()
+}
+
+// rejoin redials the path's own edge at once. The standby stays until that has answered.
+func (ps *Set) rejoin(c *clock.Clock, a *Path) {
+	ps.hangUp(a)
+	a.lost(c.Now, 0)
+	a.redials, a.resetAt, a.waryUntil = true, c.Now, 0
+	a.dial(c, a.standby)
+	ps.Dials = append(ps.Dials, a.Route())
 }

@@ -51,7 +51,7 @@ export class Rescuer {
       }
       if (!d || clock.now < d.overdue) continue;
       const lead = v.plays(clock.now, d.at) - clock.now;
-      const busy = a.status.overloaded
+      let busy = a.status.overloaded
         ? clock.now < a.heard + OVERLOADED_QUIET || a.swamped
         : a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
       let owed = a.quietUntil;
@@ -59,6 +59,8 @@ export class Rescuer {
         owed = Math.min(owed, clock.now, Math.max(d.part.dealt, a.heard) + a.status.roundTrip + GRACE);
       else if (!busy && d.at < a.status.feed.end) owed = Math.min(owed, clock.now);
       if (owed <= clock.now) miss(clock, paths, a, owed);
+      const stalled = v.started && a.status.planned && !a.status.overloaded ? clock.now - v.due : 0;
+      if (stalled > 0 && a.status.slack + stalled > RESCUE_LEAD / 2) busy = false;
       const helper = this.helperFor(a, d, lead, busy);
       if (helper) {
         [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];

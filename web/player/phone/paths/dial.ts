@@ -66,9 +66,13 @@ export class Dialer {
   giveUp(c: Clock, dead: boolean): boolean {
     const over = dead || (this.dialling && c.reached(this.giveUpAt()));
     if (over && this.stage === Stage.Connecting && !this.hurried) this.misses++;
-    if (dead && this.misses % PATIENT_EVERY !== PATIENT_EVERY - 1) this.quickUntil = c.now + QUICK_FOR;
+    if (dead) this.hurry(c.now + QUICK_FOR);
     if (over) this.end(c.now);
     return over;
+  }
+
+  hurry(until: Duration): void {
+    if (this.misses % PATIENT_EVERY !== PATIENT_EVERY - 1) this.quickUntil = until;
   }
 
   dial(c: Clock, other?: Dialer): boolean {

@@ -5,6 +5,7 @@ import {
   GRANT_LIFE,
   GREET_WITHIN,
   Grade,
+  HANG_UP_AFTER,
   REDIAL_PAUSE,
   REPAIR_TIME,
   SHUN_FOR,
@@ -19,7 +20,7 @@ import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
 import type { Path } from "./path";
-import { redial } from "./redial";
+import { redial, rejoin } from "./redial";
 import { scout } from "./scout";
 import type { Paths } from "./set";
 
@@ -89,13 +90,16 @@ export class Steerer {
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
+    if (failing) rejoin(c, paths, a);
     const redials = redial(c, paths, a, watching, () => this.standbyDelay(a, true)!);
     if (scout(c, paths, a, failing)) return;
     const s = a.standby;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.repairedAt));
     if (s?.connected && missesPlans(a)) a.hearPlacement(s, true);
+    const returns = a.dialer.stage === Stage.Handshaking && !c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     if (
       s?.connected &&
+      !returns &&
       (failing || (!paths.lagsBehind(s, a) && (s.cameras || !a.cameras) && (prefers(a, c.now, s) || outlasts())))
     ) {
       this.changeOver(a, s);
@@ -150,7 +154,10 @@ export class Steerer {
     const wanted = a.wanted && others.length > 0;
     const seeks = missesPlans(a) && (!a.placement || c.now >= a.placement.born + GRANT_LIFE);
     if (a.standby && (!wanted || (!failing && !seeks && a.standby.edge !== others[0]))) paths.dropStandby(a);
-    if (wanted && !a.standby && c.reached(a.wantedAt + delay)) a.standby = new Leg(others[0], 0, a.dialer.another());
+    if (wanted && !a.standby && c.reached(a.wantedAt + delay)) {
+      a.standby = new Leg(others[0], 0, a.dialer.another());
+      if (failing) a.standby.dialer.hurry(a.heard + HANG_UP_AFTER);
+    }
     const s = a.standby;
     if (!s) return;
     const { dialer } = s;
@@ -163,7 +170,7 @@ export class Steerer {
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
     else if (!seeks && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(UNHURRIED));
-    const queued = !failing && dialer.stage === Stage.Connecting && !c.reached(dialer.dialAt + 2 * a.status.roundTrip);
+    const queued = !failing && dialer.stage === Stage.Connecting && !c.reached(dialer.dialAt + 4 * a.status.roundTrip);
     if (!queued && dialer.giveUp(c, false)) {
       paths.hangups.push({ link, edge: s.edge });
       if (!failing) dialer.lost(c.now, UNHURRIED);

@@ -1,6 +1,7 @@
 // The way to one link, as in path.go.
 import {
   ALL_SLICES,
+  CONNECT_WITHIN,
   Grade,
   HANG_UP_AFTER,
   MAX_RUNGS,
@@ -13,6 +14,7 @@ import {
   REPAIR_TIME,
   RESTING_QUIET,
   SILENT_AFTER,
+  Stage,
   type Status,
   type Subscription,
   UNHURRIED,
@@ -110,7 +112,10 @@ export class Path extends Leg {
   }
 
   get hangUpAt(): Duration {
-    return this.heard + (this.status.overloaded ? OVERLOADED_HANG_UP : HANG_UP_AFTER);
+    const s = this.standby?.dialer;
+    if (this.status.overloaded) return this.heard + OVERLOADED_HANG_UP;
+    if (s?.failed && s.stage === Stage.Connecting) return Math.max(this.silentAt, s.dialAt + CONNECT_WITHIN / 2);
+    return this.heard + HANG_UP_AFTER;
   }
 
   get subscribes(): boolean {

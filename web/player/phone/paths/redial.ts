@@ -18,6 +18,17 @@ const redialling = (c: Clock, { dialer }: Path) =>
 
 const waits = ({ dialer }: Path) => dialer.redials && dialer.stage === Stage.Idle;
 
+export function rejoin(c: Clock, paths: Paths, a: Path): void {
+  const [own, s] = [a.dialer, a.standby?.dialer];
+  if (!s?.failed || s.stage !== Stage.Handshaking || own.dialAt >= s.dialAt) return;
+  if (own.stage === Stage.Handshaking || a.probe) return;
+  paths.hangUp(a);
+  own.lost(c.now, 0);
+  [own.redials, a.resetAt, a.waryUntil] = [true, c.now, 0];
+  own.dial(c, s);
+  paths.dials.push(a.route);
+}
+
 export function redial(c: Clock, paths: Paths, a: Path, watching: boolean, standbyDelay: () => Duration): boolean {
   if (!waits(a)) return redialling(c, a);
   const share = ({ crosses }: Path) => shareOn(paths.lastGrant.grant, crosses);
