@@ -4,7 +4,7 @@
 So taps made the p99 of the delay, neighbours' screens settled 0.6 s apart, and fans who had waited for a camera [kept a thin buffer](bugs/n-rights-1-thin-buffer-after-a-return.md).
 
 **The design.** There is one schedule: a part plays the feed's delay after its filming. Before its first picture a viewing reaches it by decoding without showing, and after that by its speed, from either side.
-TRIAL has a switch for each choice below.
+`389cb707` has a switch for each choice below.
 
 ## Landing
 
@@ -37,6 +37,9 @@ The rung is the lowest for most long runs, and the granted one for short runs, w
 
 **A slow phone does not land.** A run of 1.8 s is 180 kB at the lowest rung. Under about 25 Mbit/s that takes over 55 ms, and the phone shows the last part that it has. On lossy paths with a long round trip nearly nothing is hidden, and a tap is 0.75 s further back
 than it used to be, until it has caught up: the bad night's p99 is 4.2 s.
+
+**A second landing.** Chromium spends 1 to 2 ms on each part of 50 ms, so one tap in three on a feed at 0.3 s ran out of its 55 ms, landed 0.7 to 1.6 s back, and took 5 to 12 s to catch up. To wait longer would hold up the first picture.
+So on feeds under 0.6 s a viewing shows what it has, and jumps once the part that is due has come. Other feeds do not, since skipped picture counts as a wait.
 
 ## In step
 

@@ -100,3 +100,30 @@ func TestNoOneLinkSlowsAViewingDown(t *testing.T) {
 		}
 	}
 }
+
+// The path needs a third of a second for a segment of the lowest rung.
+func TestASlowPhoneLandsAgainOnlyOnAFeedThatIsVeryNear(t *testing.T) {
+	t.Parallel()
+	for delay, jumps := range map[time.Duration]bool{400 * ms: true, 600 * ms: false} {
+		var furthest time.Duration
+		for phase := time.Second; phase < 3*time.Second; phase += 200 * ms {
+			take := live(1, 0, 0)
+			h := newHall(t, 1, take)
+			h.links[0].lie = says(func(m *proto.Status) { m.Feed.Delay = delay })
+			h.liveDelay = delay
+			h.start(h.links[0], take)
+			h.move(600)
+			h.run(phase)
+			h.tap("main")
+			h.run(1200 * ms)
+			furthest = max(furthest, h.behind(h.last()))
+			hiddenLater := slices.ContainsFunc(h.played, func(p phone.Part) bool { return p.Skip > 0 && p.Plays > h.landed().Plays })
+			if h.landed().Plays > h.tapped+150*ms || hiddenLater && !jumps {
+				t.Errorf("at a delay of %v and phase %v: %s", delay, phase, h.story())
+			}
+		}
+		if furthest < delay+300*ms != jumps {
+			t.Errorf("at a delay of %v it is up to %v behind", delay, furthest)
+		}
+	}
+}

@@ -278,8 +278,10 @@ export class Phone {
 
   private play(c: Clock): void {
     const v = this.viewing;
-    v.landing = !v.started && v.land(c, this.aim, this.dates(), v.whole);
-    while (!v.ended && !v.doubted && !v.landing) {
+    while (!v.ended) {
+      const waits = v.lands(c.now) && v.land(c, this.aim, this.dates(), v.whole);
+      v.landing = waits && !v.started;
+      if (waits || v.doubted) return;
       const part = v.playable(c);
       if (!part || v.tooNear(c, this.aim, v.inHand(c.now))) return;
       if (v.nextIndex === 0 || continues(part.header!, v.last!)) {

@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // A live viewing has one schedule: each part plays the feed's delay after it was filmed. All screens keep it, so they are in step. One that has
@@ -20,6 +21,8 @@ import (
 const (
 	// landWithin is how long a tap waits for the parts that it is not to show, from the first answer on.
 	landWithin = 55 * time.Millisecond
+	// A second landing comes within landAgainWithin, and only for what would take seconds to catch up. Until then the player has only playerLead.
+	landAgainWithin, leastJump, playerLead = time.Second, 250 * time.Millisecond, 100 * time.Millisecond
 	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
 	inStep = 40 * time.Millisecond
 	// A part takes from leastPace to mostPace percent of its time. Nobody notices a tenth.
@@ -40,12 +43,15 @@ type Dates struct{ Filmed, Due time.Duration }
 
 func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
 
+// Lands tells whether it is time for Land.
+func (h *Playhead) Lands(now time.Duration) bool {
+	return !h.Cued && h.Feed.Kind != 0 && (!h.Started || h.Lead == 0 && now < h.landsBy+landAgainWithin)
+}
+
 // Land sets a tap's Lead: the parts from its key frame to the one that is due on the screens. It tells whether to wait for more than the
-// whole ones that are in hand. A phone too slow to get them in landWithin shows the last that it has, and steers from there.
+// whole ones that are in hand. A phone too slow to get them in landWithin shows the last that it has, and steers from there. But
+// a feed that is nearer than any venue's delay is watched for being so near. Its viewing jumps the rest, if that comes in landAgainWithin.
 func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool) {
-	if h.Started || h.Cued || h.Feed.Kind == 0 {
-		return false
-	}
 	if h.Lead = 0; !h.scheduled() {
 		return false
 	}
@@ -54,13 +60,17 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 	}
 	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
 	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())
-	switch overdue := c.Reached(h.landsBy); {
-	case overdue && h.Rescued: // the next segment may need a rescue too, and so all the time there is
-		hidden = 0
-	case overdue:
-		hidden = min(hidden, max(0, whole-1))
-	default:
+	switch {
+	case h.Started && (a.Delay >= proto.LeastLiveDelay || late < leastJump):
+		return false
+	case h.Started && hidden >= whole: // what the player has been given cannot be hidden
+		return !c.Reached(h.Due - playerLead)
+	case !c.Reached(h.landsBy):
 		waits = hidden >= whole
+	case h.Rescued && !h.Started: // the next segment may need a rescue too, and so all the time there is
+		hidden = 0
+	default:
+		hidden = min(hidden, max(0, whole-1))
 	}
 	h.Lead = h.Feed.Time(media.PartNumber(hidden))
 	return waits

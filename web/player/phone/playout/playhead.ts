@@ -2,13 +2,17 @@
 import {
   IN_STEP,
   Kind,
+  LAND_AGAIN_WITHIN,
   LAND_WITHIN,
+  LEAST_LIVE_DELAY,
   LEAST_PACE,
   MOST_GATHERED,
   MOST_PACE,
   MOST_UNEARNED,
   NEAR_FOR,
+  PLAYER_LEAD,
   STUCK_FOR,
+  LEAST_JUMP,
   type Speed,
 } from "../../generated";
 import { type Position, indexOf, partTimeOf, partsOf, positionOf, seqOf } from "../../media";
@@ -113,17 +117,25 @@ export class Playhead {
     return this.feed.kind === Kind.Live && !this.rewound;
   }
 
+  lands(now: Duration): boolean {
+    const again = this.lead === 0 && now < this.landsBy + LAND_AGAIN_WITHIN;
+    return !this.cued && !!this.feed.kind && (!this.started || again);
+  }
+
   /** Sets a tap's lead, and tells whether to wait for more than the whole parts that are in hand. */
   land(c: Clock, a: Aim, d: Dates, whole: number): boolean {
-    if (this.cued || !this.feed.kind) return false;
     this.lead = 0;
     if (!this.scheduled) return false;
     const from = Math.max(c.now, this.due);
     this.landsBy ||= from + LAND_WITHIN;
     const late = from - d.filmed - a.at(c.now);
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
+    if (this.started && (a.delay >= LEAST_LIVE_DELAY || late < LEAST_JUMP)) return false;
+    if (this.started && hidden >= whole) return !c.reached(this.due - PLAYER_LEAD);
     const overdue = c.reached(this.landsBy);
-    this.lead = (overdue ? Math.min(hidden, this.rescued ? 0 : Math.max(0, whole - 1)) : hidden) * this.usualTime;
+    this.lead =
+      (overdue ? Math.min(hidden, this.rescued && !this.started ? 0 : Math.max(0, whole - 1)) : hidden) *
+      this.usualTime;
     return !overdue && hidden >= whole;
   }
 
