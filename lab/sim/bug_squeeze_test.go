@@ -35,15 +35,26 @@ func TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testin
 	}
 }
 
-// Its phones were told to expect a long silence, and have little in hand. The other edges then get the time to take them.
-func TestAnEdgeThatHangsWhileItIsOverloadedStallsNobodyForLong(t *testing.T) {
+// Its fans are running dry already, so they were told to expect a long silence.
+func TestAnEdgeThatHangsWhileItIsSwampedStallsNobodyForLong(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-supply-13", "waited for") {
 		return
 	}
+	hangWhileShort(t, fullCores*0.3)
+}
+
+// Its phones have little in hand.
+func TestAnEdgeThatHangsWhileItIsOverloadedStallsNobodyForLong(t *testing.T) {
+	t.Parallel()
+	hangWhileShort(t, fullCores/2)
+}
+
+// hangWhileShort then gives the other edges the time to take its fans.
+func hangWhileShort(t *testing.T, cores float64) {
 	for _, atS := range []float64{14, 16, 17} {
 		_, gaps := playJudged(t, ringWithAGoal(), 0.3, func(w *world) {
-			w.at(12, func() { w.giveEdges(fullCores / 2) })
+			w.at(12, func() { w.giveEdges(cores) })
 			w.at(atS, func() {
 				w.giveEdges(0)
 				w.edges[1].pause()

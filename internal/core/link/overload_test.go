@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -112,7 +111,7 @@ func TestAnOverloadedLinkWritesToAPathSeldomAndYetInTime(t *testing.T) {
 		if e.heardAt != last {
 			writes, last = writes+1, e.heardAt
 		}
-		if b.now > last+proto.OverloadedQuiet {
+		if b.now > last+proto.MainQuiet {
 			t.Fatalf("the path has been silent since %v, at %v", last, b.now)
 		}
 	})
@@ -120,7 +119,7 @@ func TestAnOverloadedLinkWritesToAPathSeldomAndYetInTime(t *testing.T) {
 		t.Errorf("%d pieces came in %d writes", len(e.pieces), writes)
 	}
 	for _, p := range e.pieces {
-		if plays := time.Duration(p.Position())*media.PartTime + liveDelay; p.at > plays-schedule.GatherLead {
+		if plays := time.Duration(p.Position())*media.PartTime + liveDelay; p.at > plays-proto.NeededWithin {
 			t.Errorf("a part that plays at %v came at %v", plays, p.at)
 		}
 	}
@@ -142,7 +141,7 @@ func TestAnOverloadedLinkKeepsFreshOnlyTheGrantsThatAreMostlyItsOwn(t *testing.T
 	b.crawl(2*time.Second, func() {})
 	before := len(minor.statuses)
 	b.crawl(span, func() {
-		if b.now >= main.status().Granted.Born+plan.GrantLife || b.now > minor.heardAt+minor.status().Quiet(0)+proto.MostQuiet {
+		if b.now >= main.status().Granted.Born+plan.GrantLife || b.now > minor.heardAt+minor.status().Silence(0).Most+proto.MostQuiet {
 			t.Fatalf("at %v it last wrote to them at %v and %v", b.now, main.heardAt, minor.heardAt)
 		}
 	})
@@ -165,7 +164,7 @@ func TestALinkWhoseFansRunDryWritesNextToNothingButVideo(t *testing.T) {
 	b.crawl(2*time.Second, func() {})
 	before := len(e.statuses)
 	b.crawl(span, func() {
-		if b.now > e.heardAt+e.status().Quiet(0)+proto.MostQuiet {
+		if b.now > e.heardAt+e.status().Silence(0).Most+proto.MostQuiet {
 			t.Fatalf("it has been silent since %v, at %v, and said %+v", e.heardAt, b.now, e.status())
 		}
 	})

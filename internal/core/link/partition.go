@@ -89,7 +89,7 @@ func (l *Link) reviewCameras(now time.Duration) {
 	if !l.Store.Informed() {
 		return
 	}
-	told := l.cameras
+	told, missed := l.cameras, l.missesOrigin
 	l.cameras, l.missesOrigin = &proto.Cameras{Takes: l.Store.Cameras()}, l.missesAnOrigin(now)
 	for i, camera := range l.cameras.Takes {
 		feed := l.Store.Feed(camera.Feed)
@@ -97,7 +97,7 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
 	_, deaf := l.Store.MissesOrigins()
-	if l.admission.ReviewPasses(now, admission.Partition{MissesOrigin: l.missesOrigin, Deaf: deaf, Stopped: l.cameras.CutOff != nil, Unknown: l.reviewUnknown()}) {
+	if l.admission.ReviewPasses(now, admission.Partition{MissesOrigin: l.missesOrigin, Deaf: deaf, Stopped: l.cameras.CutOff != nil, Unknown: (missed || l.missesOrigin) && l.reviewUnknown()}) {
 		for _, p := range l.paths {
 			if p.viewer.Seat.Granted(now) { // those who have places get passes first
 				p.cutOff(now)
@@ -107,11 +107,13 @@ func (l *Link) reviewCameras(now time.Duration) {
 	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool {
 		return a.ID == b.ID && told.CutOff.Has(a.Feed) == l.cameras.CutOff.Has(b.Feed)
 	})
+	if !changed && !missed && !l.missesOrigin && told.CutOff == nil && l.cameras.CutOff == nil {
+		return
+	}
 	for _, p := range l.paths {
-		if changed || p.roamed || p.told.cutOff != (p.cutOff(now) != nil) || p.told.cutOff && p.told.unknown != p.viewer.unknown {
+		if changed || p.told.cutOff != (p.cutOff(now) != nil) || p.told.cutOff && p.told.unknown != p.viewer.unknown {
 			p.tellCameras(now)
 		}
-		p.roamed = false
 	}
 }
 

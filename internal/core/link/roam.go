@@ -53,7 +53,8 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 		p.sched.Rate.Track()
 	}
 	l.challenges.adopt(p)
-	p.roamed, p.told.changes = true, -1
+	p.roamed, p.told.condition.changes = true, -1
+	p.wake()
 	l.scheduler.Requeue(now, &p.sched)
 }
 

@@ -14,7 +14,7 @@ func TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne(t *testing.T) {
 	if knownbug.Fails(t, "N-phone-32", "it stalls for") {
 		return
 	}
-	for phase := range time.Duration(10) {
+	for phase := range time.Duration(40) {
 		stall := func(links int) time.Duration {
 			h := newHall(t, links, live(1, 0, 0))
 			h.grant = plan.Grant{Rung: 3, Base: 3, Split: []plan.Share{{Kbps: ladder[3]}}}
@@ -22,7 +22,7 @@ func TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne(t *testing.T) {
 			h.links[links-1].kbps = 20
 			h.links[0].kbps = 4000
 			h.tap("main")
-			h.run(20*time.Second + phase*200*ms)
+			h.run(20*time.Second + phase*50*ms)
 			h.links[0].kbps = 160
 			h.run(4 * time.Second)
 			h.links[0].kbps = 480

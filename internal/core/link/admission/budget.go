@@ -85,7 +85,9 @@ func (a *Admission) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	var phones, fresh, elsewhere float64
 	var begun plan.Kbps
 	for v := range a.Link.Connected() {
-		begun += v.BegunKbps(now)
+		if a.Guest() {
+			begun += v.BegunKbps(now)
+		}
 		if s, p := v.Seated(), v.Newest(now); p.Subscribed && s.served && p.Quiet < proto.MostQuiet {
 			if phones++; p.Tapped {
 				fresh++

@@ -136,8 +136,10 @@ func (c *Controller) Of(now time.Duration, p *schedule.Path) proto.Ceiling {
 	if p.Viewer == c.neediest {
 		limit = c.neediestLimit
 	}
-	if g, granted := c.scheduler.Ledger.Grant(now, p.Viewer.Seat.ID()); granted && c.estimator.Radio != nil && !c.link.LowestOnly() {
-		return min(c.radioCeiling(now, p, g, limit), c.strain.ceiling)
+	if c.estimator.Radio != nil && !c.link.LowestOnly() {
+		if g, granted := c.scheduler.Ledger.Grant(now, p.Viewer.Seat.ID()); granted {
+			limit.ceiling = c.radioCeiling(now, p, g, limit)
+		}
 	}
 	return min(limit.ceiling, c.strain.ceiling)
 }
@@ -155,6 +157,6 @@ func (c *Controller) weight(now time.Duration) float64 {
 			shares += share
 		}
 	}
-	c.weighed, c.weighAt = (weighted+1)/(shares+1), now+3*schedule.ReviewEvery
+	c.weighed, c.weighAt = (weighted+1)/(shares+1), now+plan.Slot
 	return c.weighed
 }

@@ -41,6 +41,7 @@ type Wire interface {
 	Declarable() plan.Kbps
 	MostDeclarable() plan.Kbps
 	Trying() bool
+	Measuring() bool
 	Written() int64
 	Video(cost int)
 	Overhead(cost int)
@@ -128,6 +129,9 @@ func (e *Estimator) Begin(now time.Duration, ticks pathrate.Ticks) { e.wire.Begi
 
 // Open tells whether more video may be written in this tick.
 func (e *Estimator) Open() bool { return e.wire.Open() && (e.window == nil || e.window.Open()) }
+
+// LongestVisit is the bytes after which a write takes no further piece.
+func (e *Estimator) LongestVisit() int { return e.wire.MostBytes() }
 
 // End ends them. held says that video was left unwritten for which a socket had room.
 func (e *Estimator) End(now time.Duration, ticks pathrate.Ticks, held bool, viewers int) {

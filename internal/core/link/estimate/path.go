@@ -119,6 +119,14 @@ func (p *Path) LongestWrite() int {
 	return bytes
 }
 
+// LeftFor is the same for a socket that may hold so much of the path's time. That is only for a wire whose rate is not in doubt.
+func (p *Path) LeftFor(lasting time.Duration) int {
+	if p.link.OnWiFi() || p.link.wire.Measuring() {
+		return 0
+	}
+	return min(p.rate.LeftFor(lasting), p.link.wire.MostBytes())
+}
+
 // Quiet is how long it has delivered nothing of what it has been given.
 func (p *Path) Quiet() time.Duration { return p.rate.Quiet() }
 
@@ -182,10 +190,15 @@ func (p *Path) QueuedElsewhere() bool {
 	return p.flow.Late() && p.link.window.Late((p.RTT-p.rate.RoundTrip())/4) && p.rate.Kbps() < p.SoloKbps()/10
 }
 
+// Doubtful tells whether its last poll calls for a Review.
+func (p *Path) Doubtful() bool {
+	return p.link.window != nil && (p.Quiet() > proto.MostQuiet || p.QueuedElsewhere())
+}
+
 // Review looks for signs of a roam.
 func (p *Path) Review(now time.Duration) {
 	e := p.link
-	if e.window == nil || p.Quiet() <= proto.MostQuiet && !p.QueuedElsewhere() {
+	if !p.Doubtful() {
 		return
 	}
 	p.astrayUntil, p.rate.LeastFeed = now+plan.SegmentTime, 0

@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -11,9 +12,10 @@ import (
 // inFlight stands for a path that has bytes that have not arrived. Every tick counts them all, and to read a Path costs several cache
 // misses. So this has all that a tick needs until the next poll. It is renewed after each write and poll, while the Path is in the cache.
 type inFlight struct {
-	path   *Path
-	pollAt time.Duration
-	share  pathrate.Share
+	path *Path
+	// On a radio whose window is shut, a poll from opensAt on might open it.
+	pollAt, opensAt time.Duration
+	share           pathrate.Share
 }
 
 // Track renews the path's entry among those in flight, or adds or removes it.
@@ -27,7 +29,13 @@ func (p *Path) Track() {
 		e.inFlight = append(e.inFlight, inFlight{})
 		p.inFlight = len(e.inFlight)
 	}
-	entry := inFlight{path: p, pollAt: p.rate.NextPoll()}
+	entry := inFlight{path: p, pollAt: p.rate.NextPoll(), opensAt: math.MaxInt64}
+	if e.window != nil {
+		first := e.window.FirstNews(&p.flow, p.rate.RoundTrip(), p.solo.Fallen())
+		if entry.pollAt = max(entry.pollAt, first); p.flow.Holds() {
+			entry.opensAt = first
+		}
+	}
 	if p.Newest {
 		entry.share = p.rate.Share()
 	}
@@ -55,10 +63,10 @@ func (p *Path) Supersede() {
 func (e *Estimator) Polls(now time.Duration) iter.Seq[*Path] {
 	return func(yield func(*Path) bool) {
 		e.wire.Recount()
-		measuring := e.wire.Measuring()
+		measuring, shut := e.wire.Measuring(), e.window != nil && !e.window.Open()
 		for _, f := range e.inFlight {
 			p := f.path
-			due := now >= f.pollAt || measuring && now >= p.rate.NextPoll() || e.window != nil && e.window.Awaits(now, &p.flow, p.rate.RoundTrip())
+			due := now >= f.pollAt || measuring && now >= p.rate.NextPoll() || shut && now >= f.opensAt
 			if due && f.share != (pathrate.Share{}) {
 				e.wire.Count(&p.rate)
 			} else {

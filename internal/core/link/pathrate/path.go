@@ -194,6 +194,15 @@ func (p *Path) Room() int {
 // Left is how many bytes a write that has been begun may still take.
 func (p *Path) Left() int { return max(0, p.mostUnsent()-p.waiting()) }
 
+// LeftFor is the same for a socket that may hold so much of the path's time. It is 0 if that is under a train, which passes
+// at once and would make the path seem faster.
+func (p *Path) LeftFor(lasting time.Duration) int {
+	if p.kbps.Bytes(lasting) < trainBytes {
+		return 0
+	}
+	return min(p.kbps.Bytes(lasting), mostUnsentBytes) - p.waiting()
+}
+
 // HeldByItself tells whether the path's next piece waits for the path, and not for the link or its wire.
 func (p *Path) HeldByItself() bool { return p.Room() == 0 && !p.Wire.holdsUp() }
 

@@ -30,10 +30,11 @@ type Path struct {
 	Gate   Gate   // nil lets all pass
 	// Oldest says that it is the first of its viewer's open paths.
 	Oldest bool
-	// ToldQuiet is the silence that its phone was last told to expect.
-	ToldQuiet    time.Duration
-	Rate         estimate.Path
-	Subscription Subscription
+	// Told is the silence that its phone was last told to expect, and ToldOverloaded whether that is for want of processor time.
+	Told           proto.Silence
+	ToldOverloaded bool
+	Rate           estimate.Path
+	Subscription   Subscription
 
 	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
 	// that the store is fetching for it, or blocked says that no fetch could be begun.
@@ -47,6 +48,10 @@ type Path struct {
 
 	frame   int // 1 + its place among this tick's frames, or 0
 	wroteAt time.Duration
+	// owedAt is when the first part that it is owed plays, and neededAt the earliest of those since wroteAt.
+	owedAt, neededAt time.Duration
+	beat             int  // its place on the wheel, or 0
+	stale            bool // as of its last review
 }
 
 // IsPhone tells whether it has no Client.
@@ -70,6 +75,14 @@ func (p *Path) RunsDry(now time.Duration) bool {
 
 // Requeue finds the piece that a path is owed next, and puts the path where that says. Call it when its subscription has changed.
 func (s *Scheduler) Requeue(now time.Duration, p *Path) {
+	s.findNext(now, p)
+	if p.owedAt = p.Subscription.firstPlays(); p.wroteAt == now || p.owedAt < p.neededAt {
+		p.neededAt = p.owedAt
+	}
+	s.Watch(p)
+}
+
+func (s *Scheduler) findNext(now time.Duration, p *Path) {
 	sub, store, before := &p.Subscription, s.Link.Store(), p.next
 	s.queue.remove(p)
 	lackingSince := cmp.Or(sub.lackingSince, now)
@@ -109,7 +122,6 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 			p.blocked = true
 		case p.Queued(): // the store has begun on this segment, which is all that it needs for now
 		case index < len(parts) && s.gathers(now, p, sub.plays(r, index), len(parts) == sub.cadence.Parts()):
-			p.gatheredUntil = sub.plays(r, index) - GatherLead
 			if len(parts) < sub.cadence.Parts() && !s.Link.Governor().Thrifty() {
 				s.await(p, ref)
 			}
@@ -152,16 +164,6 @@ func (s *Scheduler) sidesOf(now time.Duration, p *Path, part *media.Part, some m
 		}
 	}
 	return sides, lacking
-}
-
-// Review tries a path again that no event would bring into the queue, and tells whether it must be written to before the next review.
-func (s *Scheduler) Review(now time.Duration, p *Path) (quiet bool) {
-	quiet = s.quiet(now, p)
-	gathered := p.gatheredUntil != 0 && !s.gathers(now, p, p.gatheredUntil+GatherLead, false)
-	if p.blocked || gathered || quiet && !p.Queued() { // the store may have dropped the segment that it awaits
-		s.Requeue(now, p)
-	}
-	return quiet
 }
 
 // lacksPlanFor tells whether a request would begin a segment above the lowest rung with no plan in force. A phone is then sent none of

@@ -15,7 +15,7 @@ const aboutToPlay = 200 * time.Millisecond
 // for which a socket had room.
 func (s *Scheduler) Pump(now time.Duration) (held bool) {
 	p := s.pick(now)
-	for pieces := 0; p != nil && (s.Estimator.Open() || pieces > 0 && !s.Link.Governor().Thrifty()) && s.send(now, p); {
+	for pieces := 0; p != nil && (s.Estimator.Open() || pieces > 0) && s.send(now, p); {
 		if pieces++; !s.goesOn(now, p, pieces) {
 			p, pieces = s.pick(now), 0
 		}
@@ -43,7 +43,7 @@ func (s *Scheduler) send(now time.Duration, p *Path) bool {
 	for _, side := range next.sides {
 		budget -= len(side.Bytes)
 	}
-	if fits := max(1, p.Rate.LongestWrite()/sliceBytes); 2*run.Len() > 3*fits {
+	if fits := max(1, max(p.Rate.LongestWrite(), s.room(now, p))/sliceBytes); 2*run.Len() > 3*fits {
 		run = run.Head(fits)
 	}
 	if run = run.Head(budget / sliceBytes); run == 0 {

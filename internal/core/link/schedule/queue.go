@@ -28,6 +28,8 @@ func (o *owed) inherit(before owed) {
 	}
 }
 
+func (o *owed) bytes() int { return o.part.Bytes * o.slices.Len() / media.SlicesPerPart }
+
 // urgentWithin is the deadline under which a fan is waiting, or nearly so.
 const urgentWithin = 100 * time.Millisecond
 

@@ -7,7 +7,7 @@
 //   - Among viewers who are within their entitlements (account.go), the earliest deadline goes first. Others get only idle capacity.
 //     order.go has the exceptions for newcomers and for a link with no plan, and turns.go those for a radio.
 //   - Nothing is written beyond package admission's budget, or faster than package estimate allows. So no slow phone holds up another.
-//   - A path that is owed a piece is in the queue if the store has that piece. Otherwise it awaits its segment, or is tried at each Review.
+//   - A path that is owed a piece is in the queue if the store has that piece. Otherwise it awaits its segment, or is tried at each review (review.go).
 //   - A path is sent only what it has subscribed to, and none of it twice unless it asks again (subscription.go).
 package schedule
 
@@ -26,9 +26,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
-
-// ReviewEvery is how often every path is looked at, and not only those that are owed a piece.
-const ReviewEvery = 50 * time.Millisecond
 
 // Store has the video. Its methods answer from memory.
 type Store interface {
@@ -69,6 +66,7 @@ type Deferral struct{ Settled, Unsettled plan.Air }
 type Scheduler struct {
 	Config
 	queue    queue
+	wheel    wheel
 	awaiting map[media.Ref][]*Path
 	frames   []Frame
 	dry      bool // see turns.go
@@ -77,10 +75,10 @@ type Scheduler struct {
 }
 
 // New has no paths.
-func New(config Config) *Scheduler {
+func New(now time.Duration, config Config) *Scheduler {
 	top := config.Ladder[config.Ladder.Top()]
 	return &Scheduler{
-		Config: config, awaiting: map[media.Ref][]*Path{},
+		Config: config, wheel: wheel{from: beat(now)}, awaiting: map[media.Ref][]*Path{},
 		aboveGrants: rate.NewLimiter(rate.Limit(top.Bytes(time.Second)), top.Bytes(8*plan.SegmentTime)),
 	}
 }
@@ -106,6 +104,7 @@ func (s *Scheduler) Grown(now time.Duration, ref media.Ref) {
 // Remove forgets a path, until its next Requeue.
 func (s *Scheduler) Remove(p *Path) {
 	s.queue.remove(p)
+	s.wheel.remove(p)
 	s.await(p, media.Ref{})
 }
 
@@ -132,19 +131,21 @@ type Frame struct {
 	MessageBytes, Bytes int
 	// Restart says that the connection's congestion control should first start afresh.
 	Restart bool
+
+	due time.Duration // of its first piece
 }
 
 // Write adds a message to a path's frame of this tick, and returns what that costs on the wire.
 func (s *Scheduler) Write(now time.Duration, p *Path, m proto.Message) int {
 	if p.frame == 0 {
-		s.frames = append(s.frames, Frame{Path: p, Messages: make([]proto.Message, 0, 2)})
+		s.frames = append(s.frames, Frame{Path: p, due: p.next.due, Messages: make([]proto.Message, 0, 2)})
 		p.frame = len(s.frames)
 	}
 	f := &s.frames[p.frame-1]
 	f.MessageBytes += proto.Size(m)
 	before := f.Bytes
 	f.Messages, f.Bytes = append(f.Messages, m), onWire(f.MessageBytes)
-	f.Restart, p.wroteAt = p.Rate.Wrote(now, f.Bytes-before) || f.Restart, now
+	f.Restart, p.wroteAt, p.neededAt, p.stale = p.Rate.Wrote(now, f.Bytes-before) || f.Restart, now, p.owedAt, false
 	return pathrate.Cost(f.Bytes) - pathrate.Cost(before)
 }
 

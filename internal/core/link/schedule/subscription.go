@@ -154,6 +154,17 @@ func (s *Subscription) plays(r *request, index int) time.Duration {
 	return min(r.Plays+time.Duration(index)*s.partTime, s.HeardAt+proto.MostBuffer)
 }
 
+// firstPlays is the earliest of those times, for the parts that are owed.
+func (s *Subscription) firstPlays() time.Duration {
+	first := never
+	for i := range s.requests {
+		if r := &s.requests[i]; s.owes(r) {
+			first = min(first, s.plays(r, s.firstPart(r)))
+		}
+	}
+	return first
+}
+
 // piece takes a run of a part's slices off a request.
 func (s *Subscription) piece(r *request, part *media.Part, run media.Slices) *proto.Piece {
 	r.Slices[part.Index] &^= run

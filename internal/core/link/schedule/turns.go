@@ -49,7 +49,7 @@ func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int, intrudes 
 			others = min(others, inHand)
 		}
 	}
-	behind := min(others, time.Duration((1-GatheredLack)*float64(s.LiveDelay))) - starved
+	behind := min(others, s.keeping(GatheredLack)) - starved
 	narrowing := min(max(float64(behind)/float64(narrowedBehind), 0), 1)
 	if intrudes {
 		narrowing = 1

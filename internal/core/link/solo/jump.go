@@ -51,6 +51,9 @@ func (r *Rate) Carried(kbps plan.Kbps) {
 // bunch acknowledgements too, so this only ever undoes a fall.
 func (r *Rate) Spurted(kbps plan.Kbps) { r.Carried(min(kbps, plan.Kbps(r.fellFrom))) }
 
+// Fallen tells whether a spurt could raise it much.
+func (r *Rate) Fallen() bool { return r.fellFrom > 1.5*r.kbps }
+
 func (r *Rate) jump(kbps float64) {
 	surprise := math.Log(kbps / r.kbps)
 	r.kbps, r.variance = kbps, max(r.variance, surprise*surprise)

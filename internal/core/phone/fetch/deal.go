@@ -62,12 +62,13 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 	}
 	for _, a := range ps.All {
 		h := &hand{Path: a, free: now + a.Status.RoundTrip, minor: 3*grant.On(a.Crosses) < granted, bySplit: onBest == granted}
+		excused := a.Excused(now)
 		if a.Grade == paths.Benched {
-			h.free += now - a.Heard
+			h.free += now - a.Heard - excused
 		}
 		// A path whose news of the plan is stale has that much of a queue, whatever rate its last status told. An overloaded link only tells it seldom.
 		if told := a.Status.Granted; told.Plan.Epoch != 0 && !a.Status.Overloaded {
-			h.free += max(0, newest.Born-told.Born-plan.Slot)
+			h.free += max(0, newest.Born-told.Born-plan.Slot-excused)
 		}
 		if !started {
 			h.free += a.Kbps().Time(inTheWay)

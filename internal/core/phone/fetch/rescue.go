@@ -69,7 +69,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		}
 		busy := a.Status.Slack < b.Plays(now, d.at)-now+rescueLead/2 && now < a.Heard+proto.MostQuiet
 		if a.Status.Overloaded { // its slack may have been told long ago
-			busy = now < a.Heard+proto.OverloadedQuiet || a.Status.Swamped()
+			busy = now < a.Heard+proto.MainQuiet || a.Status.Swamped()
 		}
 		part, owed := d.segment.part(d.at), a.QuietUntil() // when its edge should have been heard
 		if a.Status.Viewing != b.Number {
@@ -135,6 +135,9 @@ func (b *Buffer) wouldGain(now time.Duration, helper, late *paths.Path, d debt) 
 func (b *Buffer) WatchDebts(c *clock.Clock) {
 	now := c.Now
 	for _, a := range b.paths.All {
-		c.Reached(max(now+time.Millisecond, b.debtOf(now, a).overdue))
+		if d := b.debtOf(now, a); d.segment != nil {
+			c.Reached(max(now+time.Millisecond, d.overdue))
+			a.Owes(c, d.segment.part(d.at).dealt, b.Plays(now, d.at))
+		}
 	}
 }

@@ -281,7 +281,7 @@ func (ps *Set) covers(now time.Duration, a *Path) bool {
 	rung := ps.Granted(now).Grant.Rung
 	return slices.ContainsFunc(ps.All, func(other *Path) bool {
 		answers := other.edge != a.edge && other.Grade != Down && (other.MissedAt == 0 || now < other.doubtsAt())
-		return answers && other.Kbps() >= other.ladder[min(max(1, rung), other.ladder.Top())] && (!other.jammed() || other.Status.Overloaded)
+		return answers && other.Kbps() >= other.ladder[min(max(1, rung), other.ladder.Top())] && (!other.Status.Jammed() || other.Status.Overloaded)
 	})
 }
 

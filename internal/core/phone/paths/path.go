@@ -78,6 +78,7 @@ type connection struct {
 	camerasAt      time.Duration // when Cameras came
 	MissedAt       time.Duration // since when, unless it is 0, its edge has been both late with a part and silent
 	repairedAt     time.Duration // when TCP would by then have repaired a lost packet
+	neededAt       time.Duration // the earliest deadline, unless it is 0, of the parts that it has owed since it was heard
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
 	// It then falls to next, the highest since, or a small fall would let a deep dip count at once.
@@ -105,8 +106,8 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	if a.stage != connected {
 		return false
 	}
-	a.stops = a.stops || a.Status.Feed.Take != 0 && now > a.Heard+a.Status.Quiet(a.Crosses)+proto.RepairTime/2
-	if a.Heard, a.MissedAt = now, 0; !a.Status.Lacks {
+	a.stops = a.stops || a.Status.Feed.Take != 0 && now > a.writesBy()+proto.RepairTime/2
+	if a.Heard, a.MissedAt, a.neededAt = now, 0, 0; !a.Status.Lacks {
 		a.hadAt = now
 	}
 	switch m := message.(type) {
@@ -206,17 +207,37 @@ func (a *Path) Kbps() plan.Kbps {
 	return max(1, plan.Path{SignalKbps: a.Signal(), MeasuredKbps: a.Status.PathKbps}.Ceiling())
 }
 
-// silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.
-func (a *Path) silentAt() time.Duration {
-	quiet := a.Status.Quiet(a.Crosses)
-	if quiet == proto.RestingQuiet { // a link begins that write only when the time is up
-		quiet += proto.MostQuiet
+// Owes says that the path owes a part that plays at some time. Its link can answer no sooner than it was asked.
+func (a *Path) Owes(c *clock.Clock, asked, plays time.Duration) {
+	plays = max(plays, asked+a.Status.Silence(a.Crosses).Within)
+	if a.neededAt = min(cmp.Or(a.neededAt, plays), plays); a.Grade != Down {
+		c.Reached(max(c.Now+time.Millisecond, a.silentAt()))
 	}
-	return a.Heard + quiet + proto.SilentAfter - proto.MostQuiet + 2*a.Status.RoundTrip
 }
 
-// QuietUntil is the latest that an edge which keeps up is heard again.
-func (a *Path) QuietUntil() time.Duration { return a.Heard + proto.MostQuiet + a.Status.RoundTrip }
+// writesBy is when its link must next write.
+func (a *Path) writesBy() time.Duration {
+	return a.Status.Silence(a.Crosses).Until(a.Heard, cmp.Or(a.neededAt, clock.Never))
+}
+
+// Excused is how much of its silence so far says nothing of it, since nothing was needed of it.
+func (a *Path) Excused(now time.Duration) time.Duration {
+	return min(now, a.writesBy()-proto.MostQuiet) - a.Heard
+}
+
+// silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.
+func (a *Path) silentAt() time.Duration {
+	by := a.writesBy()
+	if by == a.Heard+proto.RestingQuiet { // a link begins that write only when the time is up
+		by += proto.MostQuiet
+	}
+	return by + proto.SilentAfter - proto.MostQuiet + 2*a.Status.RoundTrip
+}
+
+// QuietUntil is the latest that an edge which keeps up is heard again, while a part is needed of it.
+func (a *Path) QuietUntil() time.Duration {
+	return max(a.Heard+proto.MostQuiet, min(a.neededAt-proto.NeededWithin, a.writesBy())) + a.Status.RoundTrip
+}
 
 func (a *Path) hangUpAt() time.Duration {
 	if a.Status.Overloaded {
@@ -225,14 +246,11 @@ func (a *Path) hangUpAt() time.Duration {
 	if s := a.standby; s != nil && s.failed && s.stage == connecting { // no edge answers, so the two take turns to look for the network (redial.go)
 		return max(a.silentAt(), s.dialAt+connectWithin/2)
 	}
-	return a.Heard + proto.HangUpAfter
+	return a.writesBy() + proto.HangUpAfter - proto.MostQuiet
 }
 
 // Subscribes tells whether the link is to be sent a subscription now.
 func (a *Path) Subscribes() bool { return a.stage == connected && a.Outdated && !a.Status.Resting }
-
-// jammed tells whether the link is sending parts only just before they play.
-func (a *Path) jammed() bool { return a.Status.Slack < a.Status.LiveDelay/8 }
 
 // Serves tells whether the link will send a part. Without a plan it begins no segment above the lowest rung.
 func (a *Path) Serves(rung plan.Rung, index int) bool {

@@ -229,7 +229,7 @@ func (ps *Set) Regrade(c *clock.Clock, watching bool) {
 		switch {
 		case failed || a.idles || a.Rests:
 			a.Grade = Down
-		case !c.Reached(a.benchedUntil) || a.MissedAt != 0 || !a.Status.Planned || a.Status.Draining || a.jammed():
+		case !c.Reached(a.benchedUntil) || a.MissedAt != 0 || !a.Status.Planned || a.Status.Draining || a.Status.Jammed():
 			a.Grade = Benched
 		default:
 			a.Grade = Good

@@ -51,7 +51,7 @@ func (ps *Set) Dependable(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps p
 	for _, a := range ps.All {
 		switch {
 		case a.Grade == Down:
-		case a.jammed() || a.Status.Ceiling < proto.CeilingAt(g.Rung):
+		case a.Status.Jammed() || a.Status.Ceiling < proto.CeilingAt(g.Rung):
 			kbps += min(a.Kbps(), weigh(g.On(a.Crosses))*3/2)
 		default:
 			kbps += a.Kbps()
@@ -89,7 +89,7 @@ func (ps *Set) Left(now time.Duration, canWait bool, g plan.Grant, weigh func(pl
 // Bring is about how many bytes of a key frame above the lowest rung could be had within some time, behind what is already queued on the paths.
 func (ps *Set) Bring(within time.Duration) (bytes int) {
 	for _, a := range ps.All {
-		if a.Grade != Down && !a.jammed() && a.Status.Planned {
+		if a.Grade != Down && !a.Status.Jammed() && a.Status.Planned {
 			bytes += a.Kbps().Bytes(max(within-max(0, a.Status.RoundTrip-a.leastRoundTrip), within/4))
 		}
 	}

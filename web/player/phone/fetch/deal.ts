@@ -35,8 +35,8 @@ function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
   const sole = paths.sole(now);
   if (sole) return [{ path: sole, share: sole.kbps, minor: false, bySplit: true, turn: 0, free: now }];
   const granted = (path: Path) => shareOn(newest.grant, path.crosses);
-  const queue = ({ status: { granted: told, overloaded } }: Path) =>
-    told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT);
+  const queue = ({ status: { granted: told, overloaded } }: Path, excused: Duration) =>
+    told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT - excused);
   const sum = (some: Path[]) => some.reduce((kbps, path) => kbps + granted(path), 0);
   const [onAll, onBest] = [sum(all), sum(all.filter((path) => path.grade === best))];
   return all
@@ -50,9 +50,9 @@ function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
       free:
         now +
         path.status.roundTrip +
-        queue(path) +
+        queue(path, path.excused(now)) +
         (started ? 0 : timeFor(path.kbps, IN_THE_WAY)) +
-        (path.grade === Grade.Benched ? now - path.heard : 0),
+        (path.grade === Grade.Benched ? now - path.heard - path.excused(now) : 0),
     }));
 }
 

@@ -3,8 +3,8 @@ import {
   ALL_SLICES,
   GRACE,
   Grade,
+  MAIN_QUIET,
   MOST_QUIET,
-  OVERLOADED_QUIET,
   RESCUE_LEAD,
   SILENT_AFTER,
   SLOT,
@@ -52,7 +52,7 @@ export class Rescuer {
       if (!d || clock.now < d.overdue) continue;
       const lead = v.plays(clock.now, d.at) - clock.now;
       let busy = a.status.overloaded
-        ? clock.now < a.heard + OVERLOADED_QUIET || a.swamped
+        ? clock.now < a.heard + MAIN_QUIET || a.swamped
         : a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
       let owed = a.quietUntil;
       if (a.status.viewing !== v.number)
@@ -79,7 +79,13 @@ export class Rescuer {
   }
 
   watch(): void {
-    for (const a of this.paths.all) this.clock.reached(Math.max(this.clock.now + MILLISECOND, this.overdue(a)));
+    const { clock } = this;
+    for (const a of this.paths.all) {
+      const d = this.debtOf(a);
+      if (!d) continue;
+      clock.reached(Math.max(clock.now + MILLISECOND, d.overdue));
+      a.owes(clock, d.part.dealt, this.v.plays(clock.now, d.at));
+    }
   }
 
   private overdue(a: Path): Duration {

@@ -60,6 +60,7 @@ class Connection {
   heard: Duration = 0;
   missedAt: Duration = 0;
   repairedAt: Duration = 0;
+  neededAt: Duration = 0;
   leastRoundTrip: Duration = 0;
   high: Kbps = 0;
   highAt: Duration = 0;

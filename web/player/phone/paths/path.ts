@@ -4,11 +4,15 @@ import {
   CONNECT_WITHIN,
   Grade,
   HANG_UP_AFTER,
+  JUST_IN_TIME,
+  MAIN_QUIET,
   MAX_RUNGS,
+  MINOR_QUIET,
+  MOST_BUFFER,
   MOST_QUIET,
+  NEEDED_WITHIN,
   NO_CEILING,
   OVERLOADED_HANG_UP,
-  OVERLOADED_QUIET,
   PEAK_TIME,
   PROBE_INDEX,
   REPAIR_TIME,
@@ -21,8 +25,19 @@ import {
 } from "../../generated";
 import type { Header, Keys } from "../../header";
 import { Joiner, type Piece } from "../../joiner";
-import { type Duration, type EdgeID, type Kbps, type LinkID, type Rung, ceiling, div, shareOn } from "../../plan";
+import {
+  type Duration,
+  type EdgeID,
+  type Kbps,
+  type LinkID,
+  MILLISECOND,
+  type Rung,
+  ceiling,
+  div,
+  shareOn,
+} from "../../plan";
 import type { FromLink } from "../../proto";
+import type { Clock } from "../clock";
 import { NO_FEED } from "../feed";
 import type { Dialer } from "./dial";
 import { Leg, type Route } from "./leg";
@@ -90,16 +105,37 @@ export class Path extends Leg {
   }
 
   get silentAt(): Duration {
-    const { quiet } = this;
-    return this.heard + quiet + SILENT_AFTER - (quiet === RESTING_QUIET ? 0 : MOST_QUIET) + 2 * this.status.roundTrip;
+    const by = this.writesBy;
+    return by + SILENT_AFTER - (by === this.heard + RESTING_QUIET ? 0 : MOST_QUIET) + 2 * this.status.roundTrip;
   }
 
-  /** The longest that its link may write nothing to it. */
-  get quiet(): Duration {
-    const { resting, overloaded, granted } = this.status;
-    if (resting || this.swamped || (overloaded && granted.grant.split.some(({ kbps }) => kbps > this.share)))
-      return RESTING_QUIET;
-    return overloaded ? OVERLOADED_QUIET : MOST_QUIET;
+  /** How long its link may write nothing to it, as in proto.Silence. */
+  get silence(): [most: Duration, within: Duration] {
+    const { resting, overloaded, granted, slack, liveDelay } = this.status;
+    const { split } = granted.grant;
+    const minor = split.some(({ kbps }) => kbps > this.share);
+    if (resting || this.swamped) return [RESTING_QUIET, 0];
+    if (overloaded) return [minor ? RESTING_QUIET : MAIN_QUIET, JUST_IN_TIME];
+    if (split.length < 2) return [MOST_QUIET, 0];
+    return [
+      minor ? MINOR_QUIET : MAIN_QUIET,
+      this.jammed ? MOST_BUFFER : Math.max(NEEDED_WITHIN, Math.min(slack, liveDelay) - 1.5 * REPAIR_TIME),
+    ];
+  }
+
+  get writesBy(): Duration {
+    const [most, within] = this.silence;
+    const needed = within && this.neededAt ? this.neededAt - within : Infinity;
+    return Math.min(Math.max(needed, this.heard + MOST_QUIET), this.heard + most);
+  }
+
+  excused(now: Duration): Duration {
+    return Math.min(now, this.writesBy - MOST_QUIET) - this.heard;
+  }
+
+  owes(c: Clock, asked: Duration, plays: Duration): void {
+    this.neededAt = Math.min(this.neededAt || Infinity, Math.max(plays, asked + this.silence[1]));
+    if (this.grade !== Grade.Down) c.reached(Math.max(c.now + MILLISECOND, this.silentAt));
   }
 
   get share(): Kbps {
@@ -107,15 +143,15 @@ export class Path extends Leg {
   }
 
   get swamped(): boolean {
-    const { overloaded, ceiling, slack, liveDelay } = this.status;
-    return overloaded && ceiling === 0 && slack < div(liveDelay, 4);
+    const { overloaded, ceiling, slack } = this.status;
+    return overloaded && ceiling === 0 && slack < JUST_IN_TIME;
   }
 
   get hangUpAt(): Duration {
     const s = this.standby?.dialer;
     if (this.status.overloaded) return this.heard + OVERLOADED_HANG_UP;
     if (s?.failed && s.stage === Stage.Connecting) return Math.max(this.silentAt, s.dialAt + CONNECT_WITHIN / 2);
-    return this.heard + HANG_UP_AFTER;
+    return this.writesBy + HANG_UP_AFTER - MOST_QUIET;
   }
 
   get subscribes(): boolean {
@@ -123,7 +159,9 @@ export class Path extends Leg {
   }
 
   get quietUntil(): Duration {
-    return this.heard + MOST_QUIET + this.status.roundTrip;
+    return (
+      Math.max(this.heard + MOST_QUIET, Math.min(this.neededAt - NEEDED_WITHIN, this.writesBy)) + this.status.roundTrip
+    );
   }
 
   get jammed(): boolean {
@@ -137,8 +175,8 @@ export class Path extends Leg {
   hear(now: Duration, m: FromLink, viewing: number): boolean {
     if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
-    this.stops ||= this.status.feed.take !== 0 && now > this.heard + this.quiet + REPAIR_TIME / 2;
-    [this.heard, this.missedAt] = [now, 0];
+    this.stops ||= this.status.feed.take !== 0 && now > this.writesBy + REPAIR_TIME / 2;
+    [this.heard, this.missedAt, this.neededAt] = [now, 0, 0];
     if (m.type === "piece") [this.seen, this.pieceAt, this.lately] = [m.number, now, this.lately + m.video.length];
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
