@@ -51,14 +51,15 @@ func TestASourceWithNoPictureIsAFeedOfSoundAlone(t *testing.T) {
 		return server.URL + "/" + filepath.Base(file)
 	}
 	for name, c := range map[string]struct{ source, camera string }{
-		"SRT":        {"srt://0.0.0.0:PORT1", live + "-c:a aac -f mpegts srt://127.0.0.1:PORT1?passphrase=KEY"},
-		"RTMP":       {"rtmp://0.0.0.0:PORT1", live + "-c:a aac -bsf:a noise=drop='between(mod(n,94),5,12)' -f flv rtmp://127.0.0.1:PORT1/live/KEY"},
-		"RTSP":       {"rtsp://0.0.0.0:PORT1", live + "-c:a libopus -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT1/KEY"},
-		"a radio":    {"http://127.0.0.1:PORT1/live", live + "-f mp3 -listen 1 http://127.0.0.1:PORT1/live"},
-		"a loop":     {source: fileOf(t, "wav", beeps+"-t 2")},
-		"MPEG-TS":    {source: fileOf(t, "ts", stored)},
-		"a cover":    {source: urlOf(fileOf(t, "mp3", beeps+"-i "+fileOf(t, "png", flashes+"-frames:v 1")+" -map 0 -map 1 -c:v copy -t 20"))},
-		"a playlist": {source: urlOf(fileOf(t, "m3u8", stored+"-hls_playlist_type vod"))},
+		"SRT":         {"srt://0.0.0.0:PORT1", live + "-c:a aac -f mpegts srt://127.0.0.1:PORT1?passphrase=KEY"},
+		"RTMP":        {"rtmp://0.0.0.0:PORT1", live + "-c:a aac -bsf:a noise=drop='between(mod(n,94),5,12)' -f flv rtmp://127.0.0.1:PORT1/live/KEY"},
+		"RTSP":        {"rtsp://0.0.0.0:PORT1", live + "-c:a libopus -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT1/KEY"},
+		"a radio":     {"http://127.0.0.1:PORT1/live", live + "-f mp3 -listen 1 http://127.0.0.1:PORT1/live"},
+		"a loop":      {source: fileOf(t, "wav", beeps+"-t 2")},
+		"mono tracks": {source: fileOf(t, "mov", beeps+"-t 300 -map 0 -map 0 -ar 8000 -c:a pcm_s16le")},
+		"MPEG-TS":     {source: fileOf(t, "ts", stored)},
+		"a cover":     {source: urlOf(fileOf(t, "mp3", beeps+"-i "+fileOf(t, "png", flashes+"-frames:v 1")+" -map 0 -map 1 -c:v copy -t 20"))},
+		"a playlist":  {source: urlOf(fileOf(t, "m3u8", stored+"-hls_playlist_type vod"))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

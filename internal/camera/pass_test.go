@@ -162,8 +162,9 @@ func TestAnEncodersOwnPicturesGoOutInStepWithTheirSound(t *testing.T) {
 			venue.Feed{Source: "rtsp://0.0.0.0:PORT1", PassthroughKbps: twoRungs[1:]}, fileOf(t, "mp4", "-i "+file+" -map 0 -c copy"),
 			"-map 0:1 -map 0:2 -c copy -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT1/KEY",
 		},
-		"a playlist":    {venue.Feed{Source: server.URL + "/source.m3u8", PassthroughKbps: twoRungs}, file, ""},
-		"a looped file": {venue.Feed{Source: fileOf(t, "mkv", "-i "+file+" -map 0 -c copy"), PassthroughKbps: twoRungs}, file, ""},
+		"a playlist":                      {venue.Feed{Source: server.URL + "/source.m3u8", PassthroughKbps: twoRungs}, file, ""},
+		"PCM, which MPEG-TS cannot carry": {venue.Feed{Source: fileOf(t, "mov", "-i "+file+" -map 0:v -map 0:2 -map 0:2 -c:v copy -c:a pcm_s24le"), PassthroughKbps: twoRungs}, file, ""},
+		"a looped file":                   {venue.Feed{Source: fileOf(t, "mkv", "-i "+file+" -map 0 -c copy"), PassthroughKbps: twoRungs}, file, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

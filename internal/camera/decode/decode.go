@@ -247,7 +247,7 @@ type process struct {
 
 // start gives the sound to hear. Once ffmpeg has opened the source, seer says what is to take the pictures.
 func (d *Decoder) start(ctx context.Context, input, output []string, needs treatment, hear func(entry, Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
-	args := []string{"-copyts", "-max_error_rate", "1", "-guess_layout_max", "2"}
+	args := []string{"-max_error_rate", "1", "-guess_layout_max", "2"}
 	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
 	} else if d.fetched {

@@ -100,7 +100,7 @@ type clock interface {
 // opened takes in what ffmpeg has found a source to be, and gives a clock if it needs one. What Fetch takes for live may be a file
 // that states no length, and only its stamps show that. So those are kept, unless it is in a format that only cameras use.
 func (d *Decoder) opened(log frameLog) clock {
-	if d.fetched {
+	if d.fetched && !d.Passes { // whose copy is tried
 		d.live.Store((log.endless || d.Told.Live) && !slices.Contains(playlists, log.container))
 	}
 	switch {

@@ -24,7 +24,7 @@ var (
 	lengthWords       = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
-	codecWords    = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
+	codecWords    = regexp.MustCompile(`^(?:\[info\])? +(?:Stream #\d:\d+ -> |\S+ -> Stream )#0:\d \((\w+)[ )]`)
 )
 
 // tags are all of ffmpeg's names for colours. Nothing need follow one in the log to mark its end.

@@ -77,27 +77,43 @@ func checkPassable(t tracks.Track) error {
 	return nil
 }
 
-// remux has ffmpeg copy the tracks of any source into MPEG-TS.
-func (d *Decoder) remux(ctx context.Context, input []string, stdin io.Reader) error {
-	d.rewinder.forget()
-	p, err := ffmpeg.Start(ctx, slices.Concat(input, strings.Fields("-map 0:V -map 0:a? -c copy"+noTags+
-		" -muxdelay 0 -max_interleave_delta 500000 -flush_packets 1 -f mpegts "+ffmpeg.Out)), nil)
-	if err != nil {
-		return err
+// carried are ffmpeg's names for the sounds that MPEG-TS can carry.
+var carried = strings.Fields("aac aac_latm ac3 eac3 dts mp2 mp3 opus s302m")
+
+// remuxArgs copies the pictures of any source into MPEG-TS, to be passed through, and perhaps its sounds.
+func remuxArgs(sounds bool) []string {
+	maps := "-map 0:V"
+	if sounds {
+		maps += " -map 0:a?"
 	}
-	defer p.Close()
-	go func() {
-		_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
-		_ = p.In.Close()
-	}()
-	unknown := d.fetched && !d.Live() && d.Facts.Schedule.Load() == nil
-	if d.fetched = false; unknown { // or else the decoder of its sound would judge by the copy, which states no length
-		err = d.FetchStream(ctx, p.Out)
-	} else {
-		err = d.Stream(ctx, p.Out)
+	return strings.Fields(maps + " -c copy" + noTags + " -muxdelay 0 -max_interleave_delta 500000 -flush_packets 1 -f mpegts " + ffmpeg.Out)
+}
+
+// stampArgs keeps the source's stamps. A muxer takes no jump, so those of a copy are ffmpeg's, and late enough that it need shift none.
+func (d *Decoder) stampArgs() []string {
+	if d.Passes {
+		return []string{"-itsoffset", "1"}
 	}
-	if err != nil {
-		return err
+	return []string{"-copyts"}
+}
+
+// startsDecoding tells whether the sound has turned out not to fit in the copy, so that the ffmpeg which makes that must decode it.
+func (a *attempt) startsDecoding(opened frameLog) bool {
+	track := max(1, a.Choice.Track)
+	if a.uncarried || a.Mute || len(opened.soundTracks) < track || !a.reopens(a.url) {
+		return false
 	}
-	return p.Wait()
+	a.uncarried = !slices.Contains(carried, opened.soundTracks[track-1].codec)
+	return a.uncarried
+}
+
+// readCopy passes its pictures on, and fails if it cannot.
+func (a *attempt) readCopy(ctx context.Context, p *process, fail func(error)) {
+	read := a.Stream
+	if a.fetched && !a.Live() && a.Facts.Schedule.Load() == nil {
+		read = a.FetchStream
+	}
+	if err := read(ctx, p.Out); err != nil {
+		fail(err)
+	}
 }

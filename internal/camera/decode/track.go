@@ -48,7 +48,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		}
 		t.start = func() (*process, error) {
 			// The track is known, so there is nothing to wait and probe for.
-			input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
+			input := strings.Fields("-copyts -probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
 			needs := treatment{progressive: opened.Progressive, prompt: d.Live(), fields: opened.HasFields(), alpha: opened.HasAlpha()}
 			output := needs.pictureArgs(d)
 			if opened.Kind == tracks.Sound {

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 )
 
-// One ffmpeg decodes all of a source that package tracks does not take. Its filters are fixed when it starts, and which ones the source needs
+// One ffmpeg decodes all of a source that package tracks does not take, or copies its pictures if they are passed through. Its filters are fixed when it starts, and which ones the source needs
 // shows only then. So it may be started again: for other filters at the first picture, and with no sound if it fails before any.
 // No frame is passed on twice.
 
@@ -29,6 +29,7 @@ type opening struct {
 	treatment
 	joined    int                    // how many mono tracks are taken as one
 	alone     bool                   // it has no picture
+	uncarried bool                   // its pictures are passed through, and MPEG-TS cannot carry its sound
 	mute      bool                   // its sound cannot be decoded
 	container func() (stated, error) // asks at most once
 	passed    int                    // how many pictures, since it was last begun
@@ -36,10 +37,7 @@ type opening struct {
 
 // whole decodes a source to its end. input ends with its URL, and each call of stdin gives that from the start.
 func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Reader) error {
-	if d.Passes {
-		return d.remux(ctx, input, stdin())
-	}
-	if len(d.Others) > 0 {
+	if len(d.Others) > 0 && !d.Passes {
 		d.unsplit.Do(func() {
 			d.log.Warn("only MPEG-TS, FLV and RTSP can have several sounds, so silence stands in for all but the first")
 		})
@@ -85,7 +83,8 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	defer stop(nil)
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
 	track := "-map 1 -c:v copy"
-	if !a.mute {
+	decodes := !a.mute && (!a.Passes || a.uncarried)
+	if decodes {
 		track = fmt.Sprintf("-map 0:%s? %s", a.Rendition.sound(a.Choice), track)
 	}
 	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined, a.prompt))
@@ -94,16 +93,22 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	}
 	if a.pictured.Store(!a.alone); a.alone {
 		output = a.Choice.soundArgs(track, a.joined, a.prompt)
+	} else if a.Passes {
+		output = append(a.Choice.soundArgs(track, a.joined, a.prompt), remuxArgs(!a.uncarried)...)
 	}
 	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, input) })
-	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
+	inputs := slices.Concat(a.stampArgs(), a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := a.start(running, inputs, output, a.treatment, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
-		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
-		if a.lacksPicture = a.hasSound && !opened.pictured; a.alone && a.startsJoining(opened) {
+		a.hasSound = decodes && len(opened.soundTracks) >= max(1, a.Choice.Track)
+		switch a.lacksPicture = a.hasSound && !opened.pictured; {
+		case !a.alone && !a.Passes:
+		case decodes && a.startsJoining(opened), a.Passes && a.startsDecoding(opened):
 			stop(errUntreated)
-		} else if a.alone {
+		default:
 			a.release(running)
-			a.rewinder.forget()
+			if a.rewinder.forget(); a.Passes {
+				a.readCopy(running, p, stop)
+			}
 		}
 		if a.container == nil && opened.container != "" {
 			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })

@@ -51,6 +51,7 @@ type preamble struct {
 	sps         *look // nil if it has none that can be read
 	opens       bool  // it has one, so a decoder can begin
 	transfer    uint8 // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
+	worth       int   // of the size in that
 	sliced, key bool
 	first       bool          // that slice begins the picture
 	vui         *h264.SPS_VUI // of that SPS, if it is H.264's
@@ -66,8 +67,8 @@ type seiMessage struct {
 var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 	astits.StreamTypeMPEG2Video: func(unit []byte, p *preamble) {
 		const picture, sequence, extension, displayWithColours = 0x00, 0xb3, 0xb5, 0x21
-		if unit[0] == sequence {
-			p.sps, p.opens = new(look), true
+		if unit[0] == sequence && len(unit) > 3 {
+			p.sps, p.opens, p.worth = new(look), true, Worth(int(unit[1])<<4|int(unit[2])>>4, int(unit[2]&0x0f)<<8|int(unit[3]))
 		} else if unit[0] == extension && len(unit) > 4 && unit[1]&0xf1 == displayWithColours {
 			p.sps = &look{Colours: Colours{false, unit[2], unit[3], unit[4]}}
 		}
@@ -77,6 +78,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		kind := h264.NALUType(unit[0] & 0x1f)
 		if sps := new(h264.SPS); kind == h264.NALUTypeSPS && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h264.SPS_VUI{})
+			p.worth = Worth(sps.Width(), sps.Height())
 			p.vui, p.sps = v, &look{Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}, sps.FrameMbsOnlyFlag && !v.PicStructPresentFlag}
 		} else if kind == h264.NALUTypeSEI {
 			p.readMessages(unit[1:])
@@ -89,6 +91,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		kind := h265.NALUType(unit[0] >> 1)
 		if sps := new(h265.SPS); kind == h265.NALUType_SPS_NUT && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h265.SPS_VUI{})
+			p.worth = Worth(sps.Width(), sps.Height())
 			p.sps = &look{Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}, !v.FieldSeqFlag && !v.FrameFieldInfoPresentFlag}
 		} else if kind == h265.NALUType_PREFIX_SEI_NUT && len(unit) > 2 {
 			p.readMessages(unit[2:])

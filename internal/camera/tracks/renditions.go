@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 // A programme with several pictures has one camera in several sizes, in any order. Only their key frames tell which is which.
@@ -64,8 +62,8 @@ func (t *tables) measure(in *bufio.Reader) *bufio.Reader {
 			continue
 		}
 		heads[pid] = append(head, p.payload()...)
-		if worth := Worth(sizeIn(wanted[pid], heads[pid])); worth > 0 {
-			t.worth[pid], heads[pid], keys[pid] = worth, nil, keys[pid]+1
+		if said, _ := readPreamble(wanted[pid], startCodeUnits(heads[pid])); said.worth > 0 {
+			t.worth[pid], heads[pid], keys[pid] = said.worth, nil, keys[pid]+1
 		}
 	}
 	return bufio.NewReader(io.MultiReader(bytes.NewReader(ahead), in))
@@ -74,22 +72,3 @@ func (t *tables) measure(in *bufio.Reader) *bufio.Reader {
 type failed struct{ error }
 
 func (f failed) Read([]byte) (int, error) { return 0, f.error }
-
-// sizeIn is zero unless the start of a picture has an SPS, or a sequence header of MPEG-2.
-func sizeIn(codec astits.StreamType, head []byte) (width, height int) {
-	const sequence = 0xb3
-	for unit := range startCodeUnits(head) {
-		var avc h264.SPS
-		var hevc h265.SPS
-		switch {
-		case len(unit) < 4 || unit[0] >= firstStreamID:
-		case codec == astits.StreamTypeMPEG2Video && unit[0] == sequence:
-			return int(unit[1])<<4 | int(unit[2])>>4, int(unit[2]&0x0f)<<8 | int(unit[3])
-		case codec == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS && avc.Unmarshal(unit) == nil:
-			return avc.Width(), avc.Height()
-		case codec == astits.StreamTypeH265Video && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT && hevc.Unmarshal(unit) == nil:
-			return hevc.Width(), hevc.Height()
-		}
-	}
-	return 0, 0
-}
