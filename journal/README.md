@@ -118,6 +118,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole. Its RTSP is replaced by [RTP as packets](rtp-as-packets.md).
 - [Pass-through](pass-through.md): segments follow the encoder's key frames, and sound and captions follow the picture's stamps.
 - [RTP as packets](rtp-as-packets.md): RTSP and WHIP without ffmpeg, and why the camera did not get smaller.
+- [Whole pictures](whole-pictures.md): where a live picture waited before it was decoded, and why not every source is remuxed into one path.
+- [Sound alone](sound-alone.md): when an encoder takes a source for a radio.
 - [A standby encoder](standby-encoder.md): it keeps its last seconds, and begins a take with them.
 - [Cameras' keys and passwords](cameras-keys.md): each role gets only its secrets, each camera its own key, and why SRT moved to gosrt.
 - [Stated capture times](stated-capture-times.md): a source's own time of day where it is plausible, and else its arrival, labelled so.

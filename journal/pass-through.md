@@ -39,10 +39,30 @@ Six rungs of 1080p50 down to 360p50, 26 Mbit/s in all, pre-encoded and sent with
 
 With three, system calls are 25% of the process, the scheduler 15%, reading MPEG-TS 13% and making parts 12%. The front that stands before gosrt is 18% by itself, since each packet passes loopback twice.
 
+### The lowest rung of a single rendition
+
+Why it takes 0.42 cores: half is decoding 1080p50 at 7 Mbit/s, which any lower picture needs. The rest was scaling and x264 at 50 frames a second.
+These are of 6 s of a pan over fine detail, three runs each, on a machine whose other cores were all busy, which raises every figure.
+
+| | Cores | PSNR, dB |
+|---|---|---|
+| Decoding alone | 0.34 to 0.39 | |
+| As it was | 0.70 to 0.72 | 36.2 |
+| One thread for the filters and the decoder | 0.62 to 0.67 | 36.2 |
+| And `superfast` | 0.53 to 0.58 | 36.1 |
+| Or every second frame | 0.50 to 0.57 | |
+| **Both** | 0.47 to 0.51 | 37.4, of the frames that are kept |
+| No loop filter in the decoder, in one run of its own | 13% less | 32.7. Not taken. |
+
+The runs with every second frame had half the bitrate, since `zerolatency` has x264 go by the stated rate and not by the stamps. It is now told the rate, and the PSNR is with that. The decoder has kept its threads for slices, which a larger picture needs.
+On real processes by SRT, in turns: 0.68 and 0.62 cores before, and 0.53 and 0.50 after. Of those, 0.10 are SRT and cutting, and 0.02 the sound.
+**The aim of 0.3 is missed, and on a processor it will stay so**: decoding and SRT alone come to about that. The ways out are a second picture from the encoder, or a hardware decoder, which could not be tried.
+
 ## Wrong guesses
 
 - **That the library's decoding times would do for RTP.** They only have to rise, and are uneven with B-frames. Parts were cut wrongly and a segment lost its last frames. Each picture now gets the earliest stamp that is unused.
 - **That sound may stray by a whole frame before it is corrected.** It stayed 26 ms early after its encoder restarted. Over half a frame is enough to keep it from wavering.
 - **That HLS needed nothing of its own.** The decoder of its sound took the remuxed copy for a live source, so segments went out in bursts and their times were flagged.
+- **That MPEG-TS carries any sound.** A MOV with PCM was passed through in silence, and the log said nothing. The ffmpeg that copies the pictures now decodes such sound itself.
 - **That a key frame has its parameters.** RTMP sends them once. When the smallest stream was killed, the decoder that was to make the lowest rung got none, and the feed stayed off the air. Only a trial with real processes showed it.
 - **That a picture which is silent while another flows has died.** After a gap in all of them, the first to return was taken for the whole ladder. Each must now flow for a segment before the rungs are arranged anew.

@@ -3,7 +3,7 @@
 //	push, rtsp, whip → depacket → tracks → decode → core/timeline → decode.Converter → encoder → cut → sender
 //	                                     ↘ passthrough, which cuts an encoder's own pictures as they are ↗
 //
-// Sounds and captions go beside either, by package side. The rest of this is about transcoding.
+// Sounds and captions go beside either, by package side, and a source with no picture is sound alone. The rest of this is about transcoding.
 //
 // ffmpeg decodes, converts and encodes, in a process for each, and fetches what no library here does. Every decision lies between those: which
 // tracks to take, what a stamp means, and what a picture's shape and colours are. So the encoder gets one unbroken format
