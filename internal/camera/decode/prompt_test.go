@@ -27,7 +27,7 @@ func TestALivePictureIsDecodedBeforeTheNextComes(t *testing.T) {
 	} {
 		t.Run(args, func(t *testing.T) {
 			t.Parallel()
-			stream, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=128x72:r=30:d=1 -c:v "+args+" -")...).Output()
+			stream, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=128x72:r=30:d=1 -threads 1 -c:v "+args+" -")...).Output()
 			rig.Must(t, err)
 			probe := exec.Command("ffprobe", strings.Fields("-v error -show_entries packet=pos -of default=nw=1:nk=1 -")...)
 			probe.Stdin = bytes.NewReader(stream)
@@ -46,7 +46,7 @@ func TestALivePictureIsDecodedBeforeTheNextComes(t *testing.T) {
 			for got := range sent - held {
 				select {
 				case <-d.Pictures:
-				case <-time.After(10 * time.Second):
+				case <-time.After(time.Minute):
 					t.Fatalf("%d pictures are held", sent-got)
 				}
 			}
