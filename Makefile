@@ -26,8 +26,12 @@ build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
 	go build -o bin/ ./cmd/...
 
-dist: bin/nfpm ## Build the program and its Debian package for amd64 and arm64, into dist/
+dist: bin/nfpm package ## Build the program and its Debian package for amd64 and arm64, and the npm package, into dist/
 	tools/dist dist '$(VERSION)' amd64 arm64
+
+.PHONY: package
+package: web/node_modules ## Build the player's npm package, into dist/
+	node web/package/pack.mjs dist '$(VERSION)'
 
 up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video, and LISTEN=:8080 lets phones in
 	@tools/install ffmpeg
