@@ -406,13 +406,14 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	reload, err := hls.ParseReload(r.URL.Query())
-	if err != nil {
+	back, unclear := backIn(r)
+	if err = cmp.Or(err, unclear); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	v, err := g.awaitWatch(ctx, r.PathValue("feed"))
+	v, err := g.watchFor(ctx, r, back)
 	if errors.Is(err, errOneDenies) {
 		tryLater(w, errOneDenies.Error())
 		return

@@ -36,6 +36,7 @@ var errCutShort = errors.New("the viewing stopped before the segment was whole")
 type viewing struct {
 	id   int // the viewer's count of viewings
 	feed string
+	back time.Duration // by which it is rewound (rewind.go)
 	// failed says that it was stopped for want of an init segment or a ticket, and not for another viewing. A new seek can then make up for it.
 	failed atomic.Bool
 	// withdrawn has the takes that an edge has called so. Nobody signs that word, so a further part of the take undoes it.

@@ -15,6 +15,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"strings"
@@ -35,6 +36,8 @@ type Config struct {
 	Networks string
 	// Binder is needed if there are Networks.
 	Binder Binder
+	// Listener may be left out.
+	Listener Listener
 }
 
 // Binder ties a socket to one of the Networks before it connects, as Android's Network.bindSocket does. It must not close the socket.
@@ -70,6 +73,9 @@ func Open(config *Config) (*Client, error) {
 		defer close(c.stopped)
 		_ = g.Serve(ctx, listener) // Problem tells that it has ended
 	}()
+	if config.Listener != nil {
+		go c.tell(ctx, config.Listener)
+	}
 	return c, nil
 }
 
@@ -99,6 +105,23 @@ func (c *Config) forGateway() (gateway.Config, error) {
 // Address is where the platform's player finds a feed, as HLS. Watching begins with its first request, and ends 15 s after its last.
 func (c *Client) Address(feed string) string {
 	return c.base + "/" + url.PathEscape(feed) + "/index.m3u8"
+}
+
+// Rewound is the Address of a camera so many seconds behind live, or up to 2 s more, but no further than the venue keeps it. The
+// player opens it as it would another feed. A replay needs none, since the player can seek in that.
+func (c *Client) Rewound(feed string, seconds int32) string {
+	return fmt.Sprint(c.Address(feed), "?back=", max(0, seconds))
+}
+
+// Tracks asks the venue for a feed's sound tracks and captions. It returns a JSON array, in which each has its track, kind, and any label,
+// language and role. The player is offered the same, and the app picks among them there.
+func (c *Client) Tracks(feed string) (string, error) {
+	tracks, err := c.gateway.Tracks(context.Background(), feed)
+	if err != nil {
+		return "", err
+	}
+	text, err := json.Marshal(tracks)
+	return string(text), err
 }
 
 // Feeds asks the venue for its cameras and replays. It returns a JSON array of them, with the fields of /v1/feeds.
