@@ -142,6 +142,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## Running a venue
 
 - [The walk test](walk-test.md): results and the log of actions are sets of lines that origins copy from each other, and what is heard is not stored.
+- [The club's app](club-app.md): the npm package is the script that edges serve, a rewound camera is another address, and why there is no AAR.
 - [The planner](planner.md): one call of the solver for made-up phones, and how near that comes to simulated evenings.
 - [The report of the night](report-of-the-night.md): running totals, so that no loss or failover changes a count. Its sums were replaced by [a function of facts](report-from-facts.md).
 - [A report that counts late viewings](report-gaps.md): dated tallies, and doubts for what is lost.

@@ -50,6 +50,11 @@ func (c console) vipSteps(f *browser) []step {
 		if shown := eval[string](t, f, "document.body.innerText"); strings.Contains(shown, "Lounge") || strings.Contains(shown, "Toast") {
 			t.Errorf("the page says %s", shown)
 		}
+	}}, {"the console finds that fan by the number on the page", func(t *testing.T) {
+		number := eval[string](t, f, `help.innerText.split(" ").pop()`)
+		c.do(t, "eval", fmt.Sprintf("search.subject.value = %q, search.requestSubmit()", number))
+		c.awaitWords(t, "#search output", "Viewer "+number+" has room")
+		f.shot(t, "number")
 	}}}
 }
 

@@ -26,7 +26,7 @@ func TestAnAppThatWalkedInPlaysOnWhenItsTicketEnds(t *testing.T) {
 		if status != http.StatusOK {
 			t.Fatalf("the player gets %d %q: %v", status, text, err)
 		}
-		number := fansParsePlaylist(client.Address("main"), text).first + strings.Count(text, ".ts")
+		number := fansParsePlaylist(client.Address("main"), text).first + strings.Count(text, "#EXTINF")
 		if number < last {
 			t.Fatalf("after number %d the player gets %s", last, text)
 		}

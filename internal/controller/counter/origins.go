@@ -101,13 +101,19 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		}
 	}
 	asking.Wait()
-	titles := map[string]ingest.Status{} // an angle goes by its lead's newest
-	for _, s := range slices.Concat(lists...) {
-		if s.Retitled >= titles[s.FullName].Retitled {
+	o.label(slices.Concat(lists...))
+	return newestOf(time.Now(), events), !slices.Contains(events, nil)
+}
+
+// label names each angle of a replay by the replay's newest title, and by its own camera.
+func (o *origins) label(all []ingest.Status) {
+	titles, hasAngles := map[string]ingest.Status{}, map[string]bool{}
+	for _, s := range all {
+		if hasAngles[s.AngleOf] = true; s.Retitled >= titles[s.FullName].Retitled {
 			titles[s.FullName] = s
 		}
 	}
-	for _, s := range slices.Concat(lists...) {
+	for _, s := range all {
 		if s.Retitled < o.retitled[s.FullName] {
 			continue
 		} else if s.Retitled > 0 {
@@ -116,12 +122,11 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		label := audience.Label{Name: media.ParseID(s.FullName).Feed, Title: s.Title, Kind: "replay"}
 		if s.Length == 0 {
 			label.Kind = "camera"
-		} else if s.AngleOf != "" {
-			label.Title = fmt.Sprintf("%s (%s)", cmp.Or(titles[s.AngleOf].Title, s.Title, media.ParseID(s.AngleOf).Feed), s.Camera)
+		} else if lead := cmp.Or(s.AngleOf, s.FullName); hasAngles[lead] && s.Camera != "" {
+			label.Title = fmt.Sprintf("%s (%s)", cmp.Or(titles[lead].Title, s.Title, media.ParseID(lead).Feed), s.Camera)
 		}
 		o.feeds[plan.KeyOf(label.Name)] = label
 	}
-	return newestOf(time.Now(), events), !slices.Contains(events, nil)
 }
 
 // remind gives the origins an event that all have lost, as by a restore. If that fails, the next round tries again.

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
 func TestAnEventBeginsByTheControllersClock(t *testing.T) {
@@ -24,6 +27,20 @@ func TestAnEventBeginsByTheControllersClock(t *testing.T) {
 		}
 		if off := newestOf(time.Now(), answers).began.Sub(began); off.Abs() > 30*time.Second {
 			t.Errorf("with clocks that are off by %v, its start is off by %v", skews, off)
+		}
+	}
+}
+
+func TestEachAngleIsNamedByItsCamera(t *testing.T) {
+	const goal = "goal~000000000001"
+	o := origins{feeds: map[plan.FeedKey]audience.Label{}}
+	o.label([]ingest.Status{
+		{FullName: goal, Title: "1-0", Camera: "Main", Length: 4}, {FullName: "goal.net~000000000001", AngleOf: goal, Camera: "Net", Length: 4},
+		{FullName: "save~000000000002", Title: "Save", Camera: "Main", Length: 4},
+	})
+	for name, want := range map[string]string{"goal": "1-0 (Main)", "goal.net": "1-0 (Net)", "save": "Save"} {
+		if got := o.feeds[plan.KeyOf(name)].Title; got != want {
+			t.Errorf("%s is called %q, want %q", name, got, want)
 		}
 	}
 }
