@@ -90,7 +90,9 @@ type edge struct {
 
 // Run runs an edge until ctx ends and it has drained.
 func Run(ctx context.Context, n *node.Node) error {
-	useHugePages()
+	if n.Topology().Carried(n.Keys.Identity().Edge) >= hugePagesFrom {
+		go provideHugePages(ctx, adviseHugePages())
+	}
 	var players *hlsserver.Server
 	var programme *discovery.Server
 	started, workers := time.Now(), workersFor(n)

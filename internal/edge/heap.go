@@ -4,12 +4,7 @@ import (
 	"context"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
-	"strings"
-	"sync"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -52,18 +47,3 @@ func paceCollector(ctx context.Context, paths func() int, thrifty func() bool) {
 		}
 	}
 }
-
-// hugeHeapBytes is more than the heap of an edge with 10,000 viewers. It takes addresses, and no memory.
-const hugeHeapBytes = 1 << 30
-
-// useHugePages has the heap grow into huge pages. A write touches a dozen objects that nothing has touched for a tenth of a second, and
-// in small pages each misses the TLB too. Go maps its heap piece by piece, and advice holds only for what is mapped. So this makes one
-// large object that it never touches, advises that, and frees it for all that follow. To collapse pages that are in use would stop the ticks.
-var useHugePages = sync.OnceFunc(func() {
-	var room strings.Builder // which, unlike make, does not clear it
-	room.Grow(hugeHeapBytes)
-	room.WriteByte(0)
-	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(room.String()), hugeHeapBytes), unix.MADV_HUGEPAGE) // a kernel may have none
-	room.Reset()
-	debug.FreeOSMemory()
-})
