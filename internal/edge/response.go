@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -51,9 +52,10 @@ func (c *stockConn) send(send core.Send) {
 		_ = c.socket.Use(rawsock.FD.RestartBBR) // a connection that cannot is only slower now and then
 	}
 	for _, m := range send.Messages {
-		piece := m.(*proto.Piece)
-		if c.silent {
-			piece = &proto.Piece{Slices: piece.Slices, Video: piece.Video}
+		sent := m.(*proto.Piece) // which is good only in this tick
+		piece := &proto.Piece{Slices: sent.Slices, Video: sent.Video}
+		if !c.silent {
+			piece.Sides = slices.Clone(sent.Sides)
 		}
 		c.pieces, c.unfinished = append(c.pieces, piece), true
 		c.socket.promise(piece.MediaBytes())
@@ -121,6 +123,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 			return stock.ErrNoSegment
 		}
 		l.tellBitrate(w, rung) // which may have been lowered since the request
+		c.socket.cork()
 		for _, piece := range pieces {
 			for _, side := range piece.Sides { // the init segment has both tracks
 				_, _ = w.Write(side.Bytes)
@@ -135,6 +138,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		if wrote && len(pieces) > 0 && left > 0 {
 			_ = http.NewResponseController(w).Flush()
 		}
+		c.socket.uncork()
 	}
 	if l.tell(func(time.Duration) { c.unfinished = false }); !wrote {
 		return stock.ErrNoSegment

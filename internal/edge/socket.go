@@ -3,6 +3,7 @@ package edge
 import (
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,9 @@ type socket struct {
 	unasked           atomic.Bool                  // it counts in the edge's
 	paid              atomic.Bool                  // the answer that is being written has had its turn in a pageWriter
 
+	writing sync.Mutex // keeps the bytes in order, and guards corked
+	corked  *[]byte    // nil unless writes gather there
+
 	// These are for whoever reads the socket.
 	visited  bool            // it has asked for a page or a list
 	stock    *stockConn      // nil until it has asked for video by HLS
@@ -128,7 +132,32 @@ func (s *socket) Write(b []byte) (int, error) {
 			return 0, err
 		}
 	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.corked != nil {
+		*s.corked = append(*s.corked, b...)
+		return len(b), nil
+	}
 	return s.Conn.Write(b)
+}
+
+// cork has writes gather until uncork. HTTP and TLS would make five system calls of one part, each with a short packet at its end.
+func (s *socket) cork() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.corked = buffers.Get().(*[]byte)
+}
+
+// uncork waits as Write does. If it fails it closes the connection, which ends the request.
+func (s *socket) uncork() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if _, err := s.Conn.Write(*s.corked); err != nil {
+		_ = s.Conn.Close()
+	}
+	*s.corked = (*s.corked)[:0]
+	buffers.Put(s.corked)
+	s.corked = nil
 }
 
 // promise says that so many bytes are about to be written, and that the link's budget has covered them.
