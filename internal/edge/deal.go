@@ -17,7 +17,7 @@ func (e *edge) dealLinks(ctx context.Context) {
 		now := e.now()
 		loads := e.loads(now - last)
 		last = now
-		for _, m := range deal.Review(now, loads) {
+		for _, m := range deal.Review(loads) {
 			e.move(e.workers[m.From], e.workers[m.To], m.Links)
 		}
 	}

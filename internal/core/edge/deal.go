@@ -3,7 +3,6 @@ package edge
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -15,10 +14,11 @@ import (
 const (
 	// DealEvery is the time between two reviews, and so about how long a worker stays overloaded while another rests.
 	DealEvery = plan.Slot / 5
-	// A worker sheds links while its ticks take over shedAbove of its time, to one that has leastGap less to do. A tap would otherwise wait for long ticks.
-	shedAbove, leastGap = 0.6, 0.15
-	// Two are joined once they have together taken under joinBelow for joinAfter.
-	joinBelow, joinAfter = 0.5, plan.SegmentTime
+	// A worker whose ticks take over shedAbove of its time wakes another at once, and gives it half. That leaves room for a goal.
+	shedAbove = 0.4
+	// Other moves go by the mean over evenEvery, since on a busy machine a review's own is mostly chance. Two workers that together take
+	// under joinBelow are joined. One that takes over evenAbove gives links to one that will still have leastGap less to do.
+	evenEvery, joinBelow, evenAbove, leastGap = plan.SegmentTime, 0.3, 0.6, 0.1
 )
 
 // Load is what one worker has had to do since the last review.
@@ -37,48 +37,71 @@ type Move struct {
 
 // Deal decides which worker has which links. The first worker is never left without any.
 type Deal struct {
-	busy        []float64     // of each worker, as a mean over two reviews
-	crowdedTill time.Duration // when last no two could have been joined
+	lately []float64 // each worker's Busy, as a mean over two reviews
+	// sums has the Busy of so many reviews, with no move between them.
+	sums    []float64
+	reviews int
 }
 
-// Review takes a Load for each worker.
-func (d *Deal) Review(now time.Duration, loads []Load) (moves []Move) {
-	d.busy = append(d.busy, make([]float64, len(loads)-len(d.busy))...)
-	var order []int // from the least busy
-	for i, load := range loads {
-		d.busy[i], order = (d.busy[i]+min(load.Busy, 1))/2, append(order, i)
+// Review takes a Load for each worker, every DealEvery.
+func (d *Deal) Review(loads []Load) (moves []Move) {
+	if d.lately == nil {
+		d.lately, d.sums = make([]float64, len(loads)), make([]float64, len(loads))
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(d.busy[a], d.busy[b]) })
-
-	for i, idlest := len(order)-1, 0; i > idlest && d.busy[order[i]] > shedAbove; i-- {
-		if move := d.shed(order[i], order[idlest], loads[order[i]]); len(move.Links) > 0 {
-			moves, idlest = append(moves, move), idlest+1
+	var awake, resting []int
+	for i, load := range loads {
+		if d.lately[i], d.sums[i] = (d.lately[i]+min(load.Busy, 1))/2, d.sums[i]+min(load.Busy, 1); i == 0 || len(load.Links) > 0 {
+			awake = append(awake, i)
+		} else {
+			resting = append(resting, i)
 		}
 	}
-	order = slices.DeleteFunc(order, func(i int) bool { return i > 0 && len(loads[i].Links) == 0 })
-	if len(moves) > 0 || len(order) < 2 || d.busy[order[0]]+d.busy[order[1]] > joinBelow {
-		d.crowdedTill = now
-	} else if now >= d.crowdedTill+joinAfter {
-		from, to := max(order[0], order[1]), min(order[0], order[1])
-		d.crowdedTill, d.busy[from], d.busy[to] = now, 0, d.busy[from]+d.busy[to]
-		return []Move{{from, to, loads[from].heaviestFirst()}}
+	d.reviews++
+	moves = pair(loads, d.lately, shedAbove, awake, resting)
+	if len(moves) == 0 && d.reviews < int(evenEvery/DealEvery) {
+		return nil
+	} else if len(moves) == 0 {
+		moves = d.even(loads, awake)
 	}
+	d.reviews = 0
+	clear(d.sums)
 	return moves
 }
 
-// shed picks links that leave two workers more alike.
-func (d *Deal) shed(from, to int, load Load) Move {
-	move, all := Move{From: from, To: to}, 0.0
-	for _, took := range load.Links {
-		all += took
+func (d *Deal) even(loads []Load, awake []int) []Move {
+	usual := d.sums
+	for i := range usual {
+		usual[i] /= float64(d.reviews)
 	}
-	busy := d.busy[from]
-	for _, id := range load.heaviestFirst() {
-		if share := busy * load.Links[id] / all; share > 0 && d.busy[from]-d.busy[to] > share+leastGap {
-			move.Links, d.busy[from], d.busy[to] = append(move.Links, id), d.busy[from]-share, d.busy[to]+share
+	slices.SortStableFunc(awake, func(a, b int) int { return cmp.Compare(usual[a], usual[b]) })
+	if len(awake) > 1 && usual[awake[0]]+usual[awake[1]] < joinBelow {
+		from, to := max(awake[0], awake[1]), min(awake[0], awake[1])
+		return []Move{{from, to, loads[from].heaviestFirst()}}
+	}
+	return pair(loads, usual, evenAbove, awake[len(awake)/2:], awake[:len(awake)/2])
+}
+
+// pair has each giver that is busier than most shed links to the next taker, from the busiest down. It keeps busy up to date.
+func pair(loads []Load, busy []float64, most float64, givers, takers []int) (moves []Move) {
+	for _, from := range slices.SortedStableFunc(slices.Values(givers), func(a, b int) int { return cmp.Compare(busy[b], busy[a]) }) {
+		if len(moves) == len(takers) || busy[from] <= most {
+			break
+		}
+		load, move, all := loads[from], Move{From: from, To: takers[len(moves)]}, 0.0
+		for _, took := range load.Links {
+			all += took
+		}
+		before := busy[from]
+		for _, id := range load.heaviestFirst() {
+			if share := before * load.Links[id] / all; share > 0 && busy[from]-busy[move.To] > share+leastGap {
+				move.Links, busy[from], busy[move.To] = append(move.Links, id), busy[from]-share, busy[move.To]+share
+			}
+		}
+		if len(move.Links) > 0 {
+			moves = append(moves, move)
 		}
 	}
-	return move
+	return moves
 }
 
 func (l Load) heaviestFirst() (links []plan.LinkID) {

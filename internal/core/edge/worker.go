@@ -79,12 +79,9 @@ func (w *Worker) index(id plan.LinkID) int {
 	return slices.IndexFunc(w.links, func(l *link.Link) bool { return l.ID == id })
 }
 
-// Give moves a link, if it exists, to another worker that has obeyed the same orders. One that has been resting is likely to be as late.
+// Give moves a link, if it exists, to another worker that has obeyed the same orders.
 func (w *Worker) Give(id plan.LinkID, to *Worker) {
 	if i := w.index(id); i >= 0 {
-		if len(to.links) == 0 {
-			*to.Governor = *w.Governor
-		}
 		to.links, w.links[i].Governor, w.links[i].Store = append(to.links, w.links[i]), to.Governor, to.config.Store
 		w.links[i].Claims = to.claims
 		w.links = slices.Delete(w.links, i, i+1)
