@@ -20,7 +20,8 @@ const chokedBytes, maxHeldBytes = 128 << 10, 2 << 20
 
 var errNotReading = errors.New("the phone is not reading")
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// Most writes fit one of buffers. One that grew by appends would leave four times its size in garbage.
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, chokedBytes)) }}
 
 // detachedSocket is a phone's socket, which only the tick touches, and which never blocks. Writes gather until offer, which makes all the
 // records of a frame one system call.

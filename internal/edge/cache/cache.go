@@ -40,7 +40,7 @@ type Cache struct {
 
 	node    *node.Node
 	started time.Time
-	changed func(feed string)
+	notify  func(feed string)
 	work    sync.WaitGroup
 	server  relay.Server
 	fetched *prometheus.CounterVec
@@ -51,6 +51,7 @@ type Cache struct {
 	mu         sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	core       *core.Relay
 	grown      [][]media.Ref // by worker
+	news       [][]string    // likewise: the short names of the feeds that there has been news of, or an empty one for any
 	advancedAt time.Duration
 	sources    map[core.Source]*source
 	children   map[int]*relay.Conn // the links that fetch from this one, by their places in tree
@@ -67,14 +68,14 @@ type Cache struct {
 // These are 5 s of 30 cameras, and half an hour of replays.
 const liveFingerprints, replayFingerprints = 4096, 49152
 
-// advanceEvery keeps the relay's work from growing with the workers. It is under a tick.
-const advanceEvery = 2 * time.Millisecond
+// advanceEvery keeps the relay's work from growing with the workers. It looks at every segment, for waits of a tenth of a second or more.
+const advanceEvery = 8 * time.Millisecond
 
 // New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
 // lock held, whenever there is news of that feed. For a new event, or a change of Deaf or Partial, the name is empty.
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
-	c := &Cache{node: n, started: started, changed: changed, children: map[int]*relay.Conn{}}
-	c.grown = make([][]media.Ref, workers)
+	c := &Cache{node: n, started: started, notify: changed, children: map[int]*relay.Conn{}}
+	c.grown, c.news = make([][]media.Ref, workers), make([][]string, workers)
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1, DelayOf: c.delayOf}), c.acceptChild
 	c.server.Ladder = n.Venue().Ladder
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
@@ -153,6 +154,18 @@ func (c *Cache) review(ctx context.Context) {
 			c.heard.Store(new(time.Now()))
 		}
 	})
+}
+
+// changed tells of news of a feed, or of any if the name is empty. It needs the lock to be free.
+func (c *Cache) changed(feed string) {
+	c.mu.Lock()
+	for i, news := range c.news {
+		if !slices.Contains(news, feed) {
+			c.news[i] = append(news, feed)
+		}
+	}
+	c.mu.Unlock()
+	c.notify(feed)
 }
 
 func (c *Cache) unlisted() []string {

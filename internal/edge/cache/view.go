@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -19,7 +20,7 @@ type View interface {
 //
 // Each write to a phone asks the store about eight questions, and most phones' are the same. If each took the cache's lock, a worker that
 // lost its core while holding it would stop them all, and one that met it held would queue behind every handshake. So a worker takes it once
-// a tick, and gets fresh answers to all that it has lately asked. A part that an answer lacks is in a later Advance's list.
+// a tick, and gets fresh answers to what it has lately asked of the feeds that have news. A part that an answer lacks is in a later Advance's list.
 type view struct {
 	*Cache
 	worker int
@@ -34,7 +35,7 @@ type view struct {
 	now, renewAt         time.Duration
 }
 
-// renewEvery is for the answers about segments, which are many. One that has grown is renewed at once, so only a drop is heard of so late.
+// renewEvery is for all answers, and so for the changes that are not news of a feed, such as a segment that is dropped.
 const renewEvery = 50 * time.Millisecond
 
 type held struct {
@@ -60,16 +61,24 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 	defer v.lock()()
 	grown := v.advance(now, v.worker)
 	v.now = now
-	v.feeds.renew(now)
-	v.statements.renew(now)
-	v.dissents.renew(now)
-	v.afters.renew(now)
-	v.known.renew(now)
-	if now >= v.renewAt {
+	news := v.news[v.worker]
+	v.news[v.worker] = news[:0]
+	all := now >= v.renewAt || slices.Contains(news, "")
+	v.feeds.renew(now, func(name string, f proto.Feed) bool { // a camera's end also moves with the clock
+		return all || f.Kind == media.Live && now >= f.EndAt+f.Cadence.PartTime() || len(news) > 0 && slices.Contains(news, media.ParseID(name).Feed)
+	})
+	if all || len(news) > 0 {
+		stale := func(id media.ID) bool { return all || slices.Contains(news, id.Feed) }
+		for _, m := range []*memo[media.ID, []byte]{&v.statements, &v.dissents, &v.afters} {
+			m.renew(now, func(id media.ID, _ []byte) bool { return stale(id) })
+		}
+		v.known.renew(now, func(id media.ID, _ bool) bool { return stale(id) })
+	}
+	if all {
 		v.renewAt = now + renewEvery
-		v.weights.renew(now)
-		v.missing.renew(now)
-		v.parts.renew(now)
+		v.weights.renew(now, nil)
+		v.missing.renew(now, nil)
+		v.parts.renew(now, nil)
 	}
 	for _, ref := range grown {
 		if n := v.parts.notes[ref]; n != nil {
@@ -131,11 +140,12 @@ func (m *memo[Q, A]) get(v *view, question Q) A {
 	return answer
 }
 
-func (m *memo[Q, A]) renew(now time.Duration) {
+// renew asks again the questions that are stale, or all if that is nil.
+func (m *memo[Q, A]) renew(now time.Duration, stale func(Q, A) bool) {
 	for question, n := range m.notes {
 		if now > n.wantedAt+notedFor {
 			delete(m.notes, question)
-		} else {
+		} else if stale == nil || stale(question, n.answer) {
 			n.answer = m.ask(question)
 		}
 	}

@@ -54,3 +54,22 @@ func TestAWorkerHearsOfEveryPartAndWaitsForNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestNewsOfAFeedRenewsItsAnswersAtTheNextTick(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
+	r.Start("o0", origin.Run)
+	l := r.StartLink(0, nil)
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
+	waitListed(t, l, "main", 7)
+	view, id := l.View(1), l.Ref("main", 7, 1).ID()
+	view.Advance(0) // and its clock then stands still
+	before := view.Statement(id)
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 8, r.Rungs(8, 0)))
+	waitListed(t, l, "main", 8)
+	for began := time.Now(); slices.Equal(view.Statement(id), before); time.Sleep(time.Millisecond) {
+		if view.Advance(0); time.Since(began) > 10*time.Second {
+			t.Fatal("it keeps the old statement")
+		}
+	}
+}
