@@ -140,13 +140,13 @@ type endedSlot struct {
 func (w *worker) run(ctx context.Context) {
 	loop := w.node.Loop("the loop that sends video")
 	defer loop.Rest()
-	ticker := time.NewTicker(core.TickEvery)
-	defer ticker.Stop()
+	due := time.NewTimer(core.TickEvery)
+	defer due.Stop()
 	var settled *venue.Venue
 	var ticked time.Duration
-	for every, slot, over := core.TickEvery, w.now()/plan.Slot, false; !over; loop.Turn() {
+	for slot, over := w.now()/plan.Slot, false; !over; loop.Turn() {
 		select {
-		case <-ticker.C:
+		case <-due.C:
 		case <-w.roused:
 		}
 		var slots []endedSlot
@@ -175,15 +175,8 @@ func (w *worker) run(ctx context.Context) {
 			w.allowHandshakes(began - ticked)
 			ticked = began
 			w.thrifty.Store(w.core.Governor.Thrifty())
-			next := w.core.Governor.NextTick()
-			if w.resting.Store(w.resting.Load() && len(w.core.Links()) == 0); w.resting.Load() {
-				next = plan.Slot - began%plan.Slot
-			}
-			// After a long tick the next is not taken at once, or parts and plans would never be read.
-			if next != every || took > 4*core.TickEvery {
-				every = next
-				ticker.Reset(every)
-			}
+			w.resting.Store(w.resting.Load() && len(w.core.Links()) == 0)
+			due.Reset(w.untilTick(began, took))
 		})
 		for _, s := range slots {
 			w.record(s)
@@ -192,6 +185,17 @@ func (w *worker) run(ctx context.Context) {
 			w.slots.Passed(records, w, len(w.workers), records.Seconds(w.started.Add(slot*plan.Slot)))
 		}
 	}
+}
+
+// untilTick keeps all workers to one beat. Go wakes a spare thread with each that it needs, and one worker's spare then serves the next.
+func (w *worker) untilTick(began, took time.Duration) time.Duration {
+	every := w.core.Governor.NextTick()
+	if w.resting.Load() {
+		every = plan.Slot
+	} else if took > 4*core.TickEvery { // the next is not taken at once, or parts and plans would never be read
+		return every
+	}
+	return every - began%every - took
 }
 
 func (w *worker) settle() {
