@@ -152,8 +152,10 @@ func (s *socket) cork() {
 func (s *socket) uncork() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if _, err := s.Conn.Write(*s.corked); err != nil {
-		_ = s.Conn.Close()
+	if len(*s.corked) > 0 {
+		if _, err := s.Conn.Write(*s.corked); err != nil {
+			_ = s.Conn.Close()
+		}
 	}
 	*s.corked = (*s.corked)[:0]
 	buffers.Put(s.corked)
