@@ -222,8 +222,8 @@ func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
 	return true
 }
 
-// awaitSides takes an answer's bytes from a viewer's allowance for side tracks. That covers their playlists, and half as much again as a
-// track of some rate, so that a player can fill its buffer.
+// awaitSides takes an answer's bytes from a viewer's allowance for side tracks. That covers the playlists of a sound and of captions, and half as much
+// again as a track of some rate, so that a player can fill its buffer.
 func (a *admission) awaitSides(ctx context.Context, viewer plan.ViewerID, track plan.Kbps, bytes int) error {
 	a.mu.Lock()
 	if a.sides[viewer] == nil {
@@ -231,7 +231,7 @@ func (a *admission) awaitSides(ctx context.Context, viewer plan.ViewerID, track 
 	}
 	limit := a.sides[viewer]
 	a.mu.Unlock()
-	limit.SetLimit(rate.Limit(playlistBytesPerSecond + track.Bytes(time.Second)*3/2))
+	limit.SetLimit(rate.Limit(2*playlistBytesPerSecond + track.Bytes(time.Second)*3/2))
 	for left := max(bytes, leastAnswerBytes); left > 0; left -= sideBurstBytes {
 		if err := limit.WaitN(ctx, min(left, sideBurstBytes)); err != nil {
 			return err

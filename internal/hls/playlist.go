@@ -104,6 +104,7 @@ type Media struct {
 	// PartsFrom is the number of the first segment whose parts may be listed.
 	PartsFrom int
 	whole     bool
+	joined    int // how many of the take's parts make one that is listed, unless it is zero
 	// Parts, unless it is nil, has each segment's, which then need not follow the Cadence. None lasts over PartTarget.
 	Parts      [][]Part
 	PartTarget time.Duration
@@ -125,6 +126,16 @@ func (m Media) Whole() Media {
 	m.whole, m.Begun, m.HoldBack = true, 0, max(m.HoldBack, 2*plan.SegmentTime) // the standard asks for two parts at least
 	return m
 }
+
+// Joined lists a take's short parts several to one, of the usual length. Each is named for its first. A player loads a playlist for every part, so
+// the bytes of those grow with the square of their number: at 50 ms they were 200 kB/s.
+func (m Media) Joined() Media {
+	m.joined, m.PartTarget, m.HoldBack = m.Cadence.PerPosition(), media.PartTime, max(m.HoldBack, 3*media.PartTime)
+	m.Begun -= m.Begun % m.joined
+	return m
+}
+
+func (m Media) perPart() int { return max(m.joined, 1) }
 
 func (m Media) partTime() time.Duration {
 	if m.whole {
@@ -230,7 +241,7 @@ func (m Media) partsOf(i int, length time.Duration) (parts []Part) {
 		return m.Parts[i]
 	}
 	for index := range m.partsIn(length) {
-		parts = append(parts, Part{min(length, m.partTime()), index == 0})
+		parts = append(parts, Part{min(length-time.Duration(index)*m.partTime(), m.partTime()), index == 0})
 	}
 	return parts
 }
@@ -238,7 +249,7 @@ func (m Media) partsOf(i int, length time.Duration) (parts []Part) {
 // listParts lists only the parts that have video. hls.js does not go on from a part that is marked as a gap.
 func (m Media) listParts(b *strings.Builder, number int, length time.Duration) {
 	for i, part := range m.partsOf(number-m.First, length) {
-		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", part.Duration.Seconds(), m.partURI(number, i))
+		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", part.Duration.Seconds(), m.partURI(number, i*m.perPart()))
 		if part.Independent {
 			b.WriteString(",INDEPENDENT=YES")
 		}
@@ -247,7 +258,7 @@ func (m Media) listParts(b *strings.Builder, number int, length time.Duration) {
 }
 
 func (m Media) reportOthers(b *strings.Builder) {
-	number, parts := m.Cadence.Seq(m.End()), m.Begun
+	number, parts := m.Cadence.Seq(m.End()), m.Begun/m.perPart()
 	if parts == 0 {
 		number, parts = number-1, m.partsIn(m.duration(m.Count-1))
 	}

@@ -48,3 +48,17 @@ func TestEachSegmentWhoseDateDoesNotFollowFromTheLastIsDated(t *testing.T) {
 		}
 	}
 }
+
+func TestShortPartsAreListedSeveralToOne(t *testing.T) {
+	tags := regexp.MustCompile(`HOLD-BACK=[\d.]+|[\d.]+,URI="[\d.]+"|LAST-PART=\d+|PART,URI="[\d.]+"`)
+	m := Media{Count: 1, Cadence: 40, Filled: []int{5}, Begun: 7, HoldBack: 300 * time.Millisecond, Others: []string{"other"}}.Joined()
+	const want = `HOLD-BACK=0.600 0.2,URI="0.0" 0.05,URI="0.4" 0.2,URI="1.0" PART,URI="1.4" LAST-PART=0`
+	if got := strings.Join(tags.FindAllString(m.String(), -1), " "); got != want {
+		t.Errorf("want %s in\n%v", want, m)
+	}
+	for parts, want := range []bool{true, true, false} {
+		if got, err := (Reload{number: 1, parts: parts}).AnsweredBy(m); got != want || err != nil {
+			t.Errorf("a reload for %d parts is answered: %v, %v", parts, got, err)
+		}
+	}
+}

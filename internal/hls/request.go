@@ -47,7 +47,7 @@ func ParseReload(query Query) (Reload, error) {
 
 // AnsweredBy tells whether a playlist will do, or else a later one is to be waited for. Players give up on one with no whole segment.
 func (r Reload) AnsweredBy(m Media) (bool, error) {
-	lacks := media.PartNumber(r.number)*m.Cadence.At(1, 0) + media.PartNumber(min(r.parts, m.Cadence.Parts()+1)) - m.End()
+	lacks := media.PartNumber(r.number)*m.Cadence.At(1, 0) + media.PartNumber(min(r.parts*m.perPart(), m.Cadence.Parts()+1)) - m.End()
 	if m.Count > 0 && m.HoldBack > 0 && lacks > m.Cadence.In(LongestHold) {
 		return false, ErrTooFar
 	}

@@ -261,7 +261,7 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 		folder := stock(t, "own")
 		_, ladder := get(folder + "ladder.m3u8")
 		_, playlist := get(folder + "2/index.m3u8")
-		if strings.Count(ladder, ",mp4a.40.2") != 2 || !strings.Contains(playlist, "PART-TARGET=0.1\n") || !strings.Contains(playlist, ".19.m4s") {
+		if strings.Count(ladder, ",mp4a.40.2") != 2 || !strings.Contains(playlist, "PART-TARGET=0.2\n") || !strings.Contains(playlist, ".18.m4s") {
 			t.Errorf("its playlists are\n%s\n%s", ladder, playlist)
 		}
 		wantHLS(t, folder+"2/index.m3u8")

@@ -385,7 +385,7 @@ func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	_, _ = w.Write(s.ffmpegs.serve(c, r.Init)) // fails only if the player has gone
 }
 
-// serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
+// serveSegment serves SEQ.m4s, or one listed part of it as SEQ.INDEX.m4s (hls.Media.Joined).
 func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	piece, named := hls.ParsePiece(c.PathValue("segment"))
 	seq, index, isPart := piece.Number, piece.Index, piece.IsPart
@@ -393,7 +393,12 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		http.NotFound(w, c.Request)
 		return
 	}
-	count := map[bool]int{true: 1, false: c.feed.Cadence.Parts()}[isPart]
+	count := c.feed.Cadence.Parts()
+	if c.URL.Query().Has(hls.SignedQuery) && isPart {
+		count = 1
+	} else if isPart {
+		count = min(c.feed.Cadence.PerPosition(), count-index)
+	}
 	if c.side != 0 {
 		s.serveSide(w, c, seq, index, count)
 		return

@@ -50,7 +50,7 @@ func (s *Server) serve(w http.ResponseWriter, c call, d stock.Download) error {
 	defer s.joins.change(c, func(j *join) { j.downloads, j.active = j.downloads-1, time.Now() })
 	err := s.link.Serve(w, c.Request, c.viewer, d)
 	if errors.Is(err, stock.ErrNotBegun) {
-		d.First, d.Count = 0, d.First+1
+		d.First, d.Count = 0, d.First+d.Count
 		err = s.link.Serve(w, c.Request, c.viewer, d)
 	}
 	return err

@@ -185,6 +185,7 @@ func (s *Server) media(c call) hls.Media {
 		} else if c.URL.Query().Has(steered) && c.side == 0 {
 			m.PartsFrom = s.joins.partsFrom(c, take, m.First+m.Count)
 		}
+		m = m.Joined()
 		if _, own := parseFolder(variant); !c.led && c.side == 0 {
 			for _, other := range s.variants(c.feed, suffixIn(variant), own) {
 				if other.ID != media.Track(c.rung).String() {
