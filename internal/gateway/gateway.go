@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -184,11 +185,20 @@ type arrival struct {
 	viewing int
 	media.Header
 	video []byte
+	playout
+}
+
+// playout is what a viewing keeps of a part, beside the stream's bytes.
+type playout struct {
+	sound []byte    // the first sound track's chunk, if that travels apart
 	plays time.Time // when its first picture is due, or zero if it is only to be decoded
 }
 
 func arrivalOf(p *viewer.Part) arrival {
 	a := arrival{viewing: p.Viewing, Header: p.Header, video: p.AppendTo(nil)}
+	if len(p.Sides) > 0 && p.Sides[0].Ref.Side == media.FirstSound {
+		a.sound = bytes.Clone(p.Sides[0].Video)
+	}
 	if p.Skip < p.Cadence.PartTime() {
 		a.plays = p.Plays.Add(-p.Skip)
 	}
@@ -233,7 +243,7 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 		return err
 	}
 	v.last = part.Header
-	v.add(&part.Header, stream, part.plays)
+	v.add(&part.Header, stream, part.playout)
 	return nil
 }
 
@@ -444,7 +454,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	}
 	take, replay, _ := v.state()
 	if r.PathValue("track") == "" && v.hasChoice() {
-		g.serveChoice(ctx, w, take)
+		g.serveChoice(ctx, w, take, !replay && !hls.IgnoresParts(r.UserAgent()))
 		return
 	}
 	if replay {

@@ -75,7 +75,7 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 func TestASegmentIsPassedOnPartByPartUntilItIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newViewing(1, "main")
-		v.add(partAt(0, 0), []byte("a"), time.Now())
+		v.add(partAt(0, 0), []byte("a"), playout{plays: time.Now()})
 		got := make(chan string, 9)
 		go func() {
 			for part, err := range v.parts(t.Context(), v.segment(0)) {
@@ -94,13 +94,13 @@ func TestASegmentIsPassedOnPartByPartUntilItIsFull(t *testing.T) {
 			}
 		}
 		want("a")
-		v.add(partAt(0, 1), []byte("b"), time.Now())
+		v.add(partAt(0, 1), []byte("b"), playout{plays: time.Now()})
 		want("b")
 		for index := range media.Parts - 3 { // of the next seq
-			v.add(partAt(0, index), []byte("c"), time.Now())
+			v.add(partAt(0, index), []byte("c"), playout{plays: time.Now()})
 			want("c")
 		}
-		v.add(partAt(0, media.Parts-3), []byte("d"), time.Now())
+		v.add(partAt(0, media.Parts-3), []byte("d"), playout{plays: time.Now()})
 		if synctest.Wait(); len(got) != 2 || <-got != "d" || <-got != "end" {
 			t.Fatal("the segment did not end with its last part")
 		}
@@ -138,7 +138,7 @@ func TestTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 		for first, round := 0, 0; round < 3; first, round = first+count, round+1 {
 			watched, _ := g.watch(t.Context(), "main")
 			for i := range count * media.Parts {
-				watched.add(partAt(0, i%media.Parts), []byte("video"), time.Now())
+				watched.add(partAt(0, i%media.Parts), []byte("video"), playout{plays: time.Now()})
 			}
 			watched.describe(false, false)
 			if playlist, _ := watched.playlist(t.Context()); playlist.First != first+count-window || watched.remuxer.ticks != int64(first)*ticksPerSegment {
@@ -159,7 +159,7 @@ func TestTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 
 func TestAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
 	g := &Gateway{current: newViewing(1, "goal")}
-	g.current.add(partAt(0, 0), []byte("a"), time.Now())
+	g.current.add(partAt(0, 0), []byte("a"), playout{plays: time.Now()})
 	g.current.describe(true, false)
 	for _, want := range []int{http.StatusNotFound, http.StatusOK} {
 		g.current.setMissing(want == http.StatusNotFound)
@@ -178,7 +178,7 @@ func TestAPlayerWaitsForATapThatNoLinkHasAnswered(t *testing.T) {
 		v.describe(false, false)
 		v.setMissing(true)
 		time.AfterFunc(time.Second, func() {
-			v.add(partAt(0, 0), []byte("a"), time.Now())
+			v.add(partAt(0, 0), []byte("a"), playout{plays: time.Now()})
 			v.describe(false, false)
 		})
 		if playlist, err := v.playlist(t.Context()); err != nil || playlist.Count != 1 {
@@ -230,7 +230,7 @@ func TestAListedSegmentKeepsItsDuration(t *testing.T) {
 	for _, parts := range []int{2, 10, 10, 7, 1, 5, 10, 10} {
 		v.reach(media.Header{})
 		for index := range parts {
-			v.add(partAt(0, index), []byte{byte(index)}, time.Now())
+			v.add(partAt(0, index), []byte{byte(index)}, playout{plays: time.Now()})
 			v.describe(false, false)
 			after, _ := v.playlist(t.Context())
 			if !strings.HasPrefix(after.String(), before) {
@@ -255,7 +255,7 @@ func TestAReplaysShortSegmentEndsWhenTheNextBegins(t *testing.T) {
 	v := newViewing(1, "goal")
 	for seq := range 2 {
 		v.reach(media.Header{Ref: media.Ref{Feed: "goal", Take: 1, Seq: seq}, Length: 3})
-		v.add(partAt(0, 0), []byte("video"), time.Now())
+		v.add(partAt(0, 0), []byte("video"), playout{plays: time.Now()})
 	}
 	if first := v.at(0); !first.whole || len(first.parts) != 1 || len(v.at(1).parts) != 1 {
 		t.Errorf("the segments are %+v and %+v", first, v.at(1))

@@ -40,7 +40,7 @@ func TestAGatewayThatRestartsAtOnceGivesNoNumberTwice(t *testing.T) {
 			watched, err := g.watch(t.Context(), "main")
 			rig.Must(t, err)
 			_, video := oneFrame(t, seq, 1)
-			rig.Must(t, g.receive(t.Context(), arrival{watched.id, media.Header{Ref: take.Ref(seq, 0)}, video, time.Now()}))
+			rig.Must(t, g.receive(t.Context(), arrival{watched.id, media.Header{Ref: take.Ref(seq, 0)}, video, playout{plays: time.Now()}}))
 			if watched.first != seq+shift || watched.begun != 1 {
 				t.Errorf("seq %d has the number %d, and on the edges %d", seq, watched.first, seq+shift)
 			}
@@ -60,7 +60,7 @@ func firstNumber(t *testing.T, seq int, shift int64) (number int64) {
 		keys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}, current: newViewing(1, "main"),
 		links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}},
 	}
-	rig.Must(t, g.receive(t.Context(), arrival{1, media.Header{Ref: take.Ref(seq, 0)}, video, time.Now()}))
+	rig.Must(t, g.receive(t.Context(), arrival{1, media.Header{Ref: take.Ref(seq, 0)}, video, playout{plays: time.Now()}}))
 	g.current.describe(false, false)
 	playlist, err := g.current.playlist(t.Context())
 	rig.Must(t, err)

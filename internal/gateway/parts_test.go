@@ -33,7 +33,7 @@ func tapCamera(shown int) *camera {
 }
 
 func (c *camera) film(plays time.Time) {
-	c.add(partAt(0, c.next%media.Parts), fmt.Append(nil, c.next), plays)
+	c.add(partAt(0, c.next%media.Parts), fmt.Append(nil, c.next), playout{plays: plays})
 	c.describe(false, false)
 	c.next++
 }
@@ -114,7 +114,7 @@ func TestAPlayerThatIgnoresPartsIsOfferedASegmentAsItBegins(t *testing.T) {
 func TestListedPartsHaveTheirOwnLengthsAndKeyFrames(t *testing.T) {
 	v := newViewing(1, "main")
 	for _, h := range []media.Header{{}, {Index: 1}, {Cadence: 20}, {Cadence: 20, Index: 1}} {
-		v.add(&h, nil, time.Now())
+		v.add(&h, nil, playout{plays: time.Now()})
 	}
 	wantLines(t, v.listParts(time.Now()), "PART-TARGET=0.2", `0.2,URI="0.1.ts"`, `0.1,URI="0.2.ts",INDEPENDENT=YES`, `0.1,URI="0.3.ts"`)
 }

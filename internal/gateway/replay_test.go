@@ -19,7 +19,7 @@ func TestAShortLastSegmentIsWholeOnlyIfItsReplayIsStillThere(t *testing.T) {
 		v, ref, mux := newViewing(1, "goal"), media.Ref{Feed: "goal", Take: 1}, http.NewServeMux()
 		g := &Gateway{last: v, wanted: map[media.Ref]int{}, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
 		v.reach(media.Header{Ref: ref, Length: 1})
-		v.add(partAt(0, 0), []byte("video"), time.Now())
+		v.add(partAt(0, 0), []byte("video"), playout{plays: time.Now()})
 		mux.HandleFunc(replayRoute, g.serveReplay)
 		server := httptest.NewServer(mux)
 		defer server.Close()

@@ -50,7 +50,7 @@ func newWatcher(t *testing.T) watcher {
 func (w watcher) film(take media.Take, seq, parts int) {
 	_, video := oneFrame(w.t, seq, 1)
 	for index := range parts {
-		rig.Must(w.t, w.receive(w.t.Context(), arrival{1, media.Header{Ref: media.Ref{Feed: "main", Take: take, Seq: seq}, Index: index}, video, time.Now()}))
+		rig.Must(w.t, w.receive(w.t.Context(), arrival{1, media.Header{Ref: media.Ref{Feed: "main", Take: take, Seq: seq}, Index: index}, video, playout{plays: time.Now()}}))
 	}
 }
 
@@ -112,7 +112,7 @@ func TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.T) 
 			back := g.current
 			back.ready, g.current = true, nil
 			for index := range media.Parts {
-				back.add(partAt(0, index), nil, opened)
+				back.add(partAt(0, index), nil, playout{plays: opened})
 			}
 			g.links.HTTP.Transport = handlers{"link": func(w http.ResponseWriter, r *http.Request) {
 				var p discovery.Programme

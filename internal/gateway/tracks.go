@@ -15,6 +15,8 @@ import (
 // A feed with a choice of sounds or captions has a multivariant playlist. Its one variant is the viewer's stream, which has the first sound. Each
 // other side track is a rendition with the same segments, which holds the same parts of that track at the same times. A player may open them all
 // at once, so the viewer does not fetch these. They are asked of an edge as a player wants them, and checked as the viewer would (sides.go).
+//
+// A player of parts gets the first sound as a rendition too. hls.js loads the stream's parts again when it leaves a sound that is inside them, and then stands.
 
 // stream is the variant's folder, beside those of the side tracks.
 const stream = "stream"
@@ -25,11 +27,17 @@ const (
 	trackReplayRoute   = "GET /{feed}/tracks/{track}/replay/{segment}"
 )
 
-func (g *Gateway) serveChoice(ctx context.Context, w http.ResponseWriter, take media.ID) {
+func (g *Gateway) serveChoice(ctx context.Context, w http.ResponseWriter, take media.ID, inParts bool) {
 	layout, err := g.servers().Layout(ctx, take, g.keys)
 	if err != nil {
 		tryLater(w, err.Error())
 		return
+	}
+	folderOf := func(track string) string {
+		if track == media.FirstSound.String() && !inParts {
+			return ""
+		}
+		return "tracks/" + track
 	}
 	variant, sound := hls.Variant{ID: stream, Folder: folderOf(stream)}, ""
 	for _, t := range layout.Tracks { // a variant is described by the most that it may need
@@ -44,13 +52,6 @@ func (g *Gateway) serveChoice(ctx context.Context, w http.ResponseWriter, take m
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	fmt.Fprint(w, hls.Multivariant{Variants: []hls.Variant{variant}, Renditions: hls.RenditionsOf(layout, folderOf)})
-}
-
-func folderOf(track string) string {
-	if track == media.FirstSound.String() {
-		return ""
-	}
-	return "tracks/" + track
 }
 
 // sideIn is the side track that an address names.
@@ -127,7 +128,11 @@ func (g *Gateway) serveTrack(w http.ResponseWriter, r *http.Request, parts iter.
 		if began == nil {
 			began = &p
 		}
-		bytes, err := g.sidePart(r.Context(), p.Header, track)
+		var err error
+		bytes := p.sound
+		if track != media.FirstSound || bytes == nil {
+			bytes, err = g.sidePart(r.Context(), p.Header, track)
+		}
 		if err == nil && media.AllCaptions.Has(track) {
 			segmentBegan := p.ticks - began.ticks - ticksOf(p.Cadence, p.Index)
 			cues = webvtt.Append(cues, bytes, time.Duration(segmentBegan)*time.Second/ticksPerSecond)

@@ -80,12 +80,12 @@ type segment struct {
 	takes        []media.ID // that its parts are of
 }
 
-// placed is a part of the stream, which has it so many ticks after firstTick. See arrival for when it plays.
+// placed is a part of the stream, which has it so many ticks after firstTick.
 type placed struct {
 	media.Header
 	ticks  int64
 	stream []byte
-	plays  time.Time
+	playout
 }
 
 func newViewing(id int, feed string) *viewing {
@@ -190,7 +190,7 @@ func (v *viewing) finish() {
 }
 
 // add takes the part that the remuxer has just written.
-func (v *viewing) add(h *media.Header, stream []byte, plays time.Time) {
+func (v *viewing) add(h *media.Header, stream []byte, c playout) {
 	v.change(func() {
 		if v.stopped {
 			return
@@ -202,7 +202,7 @@ func (v *viewing) add(h *media.Header, stream []byte, plays time.Time) {
 			v.begun++
 		}
 		s := v.at(v.begun - 1)
-		s.parts, v.shows = append(s.parts, placed{*h, v.remuxer.ticks - ticksOf(h.Cadence, 1), stream, plays}), v.shows || !plays.IsZero()
+		s.parts, v.shows = append(s.parts, placed{*h, v.remuxer.ticks - ticksOf(h.Cadence, 1), stream, c}), v.shows || !c.plays.IsZero()
 		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
 		v.withdrawn.Delete(v.take)
 		s.left -= h.Cadence.PartTime()
