@@ -78,6 +78,14 @@ func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
 	return all
 }
 
+// length is that of a piece's part, with its sound.
+func (p passage) length() int {
+	if p.sound != nil {
+		return p.sound.Bytes + p.header.Bytes
+	}
+	return p.header.Bytes
+}
+
 // makes tells whether some bytes are a piece's part, after the same part of the first sound if its take has one.
 func (p passage) makes(video []byte) bool {
 	if p.header.Sides.Has(media.FirstSound) {
@@ -124,11 +132,15 @@ func (b *browser) signed(t testing.TB, h *hall, feeds ...string) (parts []*media
 	t.Helper()
 	appended, received := eval[[][]byte](t, b, "spy.appended"), b.received(t, h)
 	var played hash.Hash
-	for _, video := range appended {
-		i := slices.IndexFunc(received, func(p passage) bool { return slices.Contains(feeds, p.ref.Feed) && p.makes(video) })
+	for rest := slices.Concat(appended...); len(rest) > 0; { // an append may have several parts
+		i := slices.IndexFunc(received, func(p passage) bool {
+			return slices.Contains(feeds, p.ref.Feed) && p.header.Bytes > 0 && p.length() <= len(rest) && p.makes(rest[:p.length()])
+		})
 		if i < 0 {
-			t.Fatalf("after %d good parts the decoder got %d bytes that no origin signed for %v", len(parts), len(video), feeds)
+			t.Fatalf("after %d good parts the decoder got %d bytes that no origin signed for %v", len(parts), len(rest), feeds)
 		}
+		video := rest[:received[i].length()]
+		rest = rest[len(video):]
 		part := *received[i].header
 		if part.Index == 0 {
 			played = sha256.New()

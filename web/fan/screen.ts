@@ -1,4 +1,5 @@
 // The two ways to get a feed into the video element.
+import { anglesOf } from "../player/angles";
 import { getVenue, isGone, pictureURL } from "../player/discovery";
 import {
   type Angle,
@@ -14,7 +15,6 @@ import { FIRST_SOUND } from "../player/generated";
 import { Client } from "../player/kestrel";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
-import type { Tuner } from "../player/tracks";
 import { type Notice, OFFLINE, OFF_AIR, REFUSALS, explain, remark } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
@@ -50,11 +50,11 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
   runPanel(kestrel);
   video.onerror = on.failed;
   addEventListener("pagehide", ({ persisted }) => persisted || kestrel.leave()); // which frees its share, and tallies its last seconds
-  let playback: Playback | undefined;
-  offerTracks(video, kestrel.tuner, () => playback);
+  offerTracks(video, kestrel);
+  offerAngles(video, kestrel);
   return {
     venue: kestrel.venue,
-    play: (feed, cue) => (playback = kestrel.play(video, feed, cue)),
+    play: (feed, cue) => kestrel.play(video, feed, cue),
     picture: (feed) => kestrel.picture(feed),
     gone: (replay) => kestrel.gone(replay),
     relist: () => kestrel.relist(),
@@ -68,18 +68,33 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
 }
 
 /** Shows the button for a feed that has a choice of tracks. Their script is loaded at its first use, or for a feed of sound alone. */
-function offerTracks(video: HTMLVideoElement, tuner: Tuner, playing: () => Playback | undefined): void {
+function offerTracks(video: HTMLVideoElement, kestrel: Client): void {
   let loaded: Promise<void> | undefined;
   const load = (tap?: Event) =>
     (loaded ??= import("./tracks.js").then(
-      ({ wireTracks }) => wireTracks(video, tuner, playing, Boolean(tap)),
+      ({ wireTracks }) => wireTracks(video, kestrel, Boolean(tap)),
       () => remark("Reload the page to choose tracks."),
     ));
   byID("tracks").onclick = load;
   video.addEventListener("timeupdate", () => {
-    const last = playing()?.last;
+    const last = kestrel.playing?.playback.last;
     if (last) byID("tracks").hidden = !(last.sides & ~(1 << FIRST_SOUND));
     if (video.readyState > 0 && (!video.videoWidth || forGood?.getItem("tracks"))) void load();
+  });
+}
+
+/** Shows the button for a feed that has other angles. Their script is loaded at its first use, and takes the button over. */
+function offerAngles(video: HTMLVideoElement, kestrel: Client): void {
+  let loaded: Promise<void> | undefined;
+  byID("multi").onclick = (tap) => {
+    tap.stopPropagation();
+    loaded ??= import("./tiles.js").then(
+      ({ wireTiles }) => wireTiles(kestrel),
+      () => remark("Reload the page to see more angles."),
+    );
+  };
+  video.addEventListener("timeupdate", () => {
+    byID("multi").hidden = anglesOf(kestrel.feeds, kestrel.playing?.feed).length < 2;
   });
 }
 

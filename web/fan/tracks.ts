@@ -1,6 +1,6 @@
 // The menu of commentaries and captions, and what a feed of sound alone shows. It is a script of its own, which the page loads when it is needed.
-import type { Playback } from "../player/playback";
-import { type Choice, type Track, TrackChooser, type Tuner, resolve } from "../player/tracks";
+import type { Client } from "../player/kestrel";
+import { type Choice, type Track, TrackChooser, resolve } from "../player/tracks";
 import { byID, element } from "./dom";
 import { forGood } from "./storage";
 
@@ -18,14 +18,9 @@ function kept(): Choice {
   }
 }
 
-export function wireTracks(
-  video: HTMLVideoElement,
-  tuner: Tuner,
-  playing: () => Playback | undefined,
-  opened: boolean,
-): void {
+export function wireTracks(video: HTMLVideoElement, kestrel: Client, opened: boolean): void {
   const [button, menu] = [byID("tracks"), byID("menu")];
-  const chooser = new TrackChooser(tuner, () => playing() && [video, playing()!]);
+  const chooser = new TrackChooser(kestrel.tuner, () => kestrel.playing);
   const unmute = () => video.muted && byID("sound").click();
   let listed: Track[] | undefined;
 
@@ -50,7 +45,7 @@ export function wireTracks(
   }
 
   async function fillMenu(): Promise<void> {
-    const last = playing()?.last;
+    const last = kestrel.playing?.playback.last;
     const tracks = last && (await chooser.list(last).catch(() => undefined));
     if (!tracks || tracks === listed) return;
     listed = tracks;

@@ -1,4 +1,4 @@
-// Signatures. WebCrypto would need HTTPS, and would make every check asynchronous.
+// Signatures, checked at once. WebCrypto's checks are asynchronous, and not every page has them.
 import { hashes } from "@noble/ed25519";
 import { sha512 } from "@noble/hashes/sha2.js";
 

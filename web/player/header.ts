@@ -18,6 +18,8 @@ import { type Cadence, type Rendition, type Tracks, partsOf } from "./media";
 
 const HASH_BYTES = 32;
 const SIGNATURE_BYTES = 64;
+/** Enough for a tap: two segments of the shortest parts, with sound and captions. */
+const KEPT_CHECKS = 300;
 
 /** Its `rung` is the number of its track, which for sound or captions is above any rung's. */
 export interface Header extends Rendition {
@@ -73,7 +75,38 @@ export function continues(header: Header, previous: Header): boolean {
 
 /** The origins' public keys. */
 export class Keys {
+  private imported?: Promise<CryptoKey[]>;
+  /** The newest headers that WebCrypto has been asked about, and whether it has found them good. */
+  private readonly checked = new Map<string, boolean>();
+
   constructor(private readonly keys: Uint8Array[]) {}
+
+  /**
+   * Has WebCrypto check a header that `open` is about to be asked for, unless it has been asked already. That is over ten times as quick.
+   * It fails where a browser has no Ed25519 or a page no HTTPS, and `open` then does the work, as it does for any bad signature.
+   */
+  prepare(signed: Uint8Array): Promise<unknown> | undefined {
+    const name = signed.join();
+    if (this.checked.has(name) || !crypto.subtle) return undefined;
+    this.checked.set(name, false);
+    if (this.checked.size > KEPT_CHECKS) this.checked.delete(this.checked.keys().next().value!);
+    return this.check(signed.slice(), name).catch(() => {});
+  }
+
+  private async check(signed: Uint8Array<ArrayBuffer>, name: string): Promise<void> {
+    const { subtle } = crypto;
+    this.imported ??= Promise.all(
+      this.keys.map((key) => subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"])),
+    );
+    for (const key of await this.imported) {
+      if (
+        !(await subtle.verify("Ed25519", key, signed.subarray(-SIGNATURE_BYTES), signed.subarray(0, -SIGNATURE_BYTES)))
+      )
+        continue;
+      if (this.checked.has(name)) this.checked.set(name, true);
+      return;
+    }
+  }
 
   /** Whether one of the keys has signed an edge's address. */
   signedEdge(id: number, url: string, signature: Uint8Array): boolean {
@@ -85,7 +118,7 @@ export class Keys {
   open(signed: Uint8Array): Header | undefined {
     const [header, signature] = [readHeader(signed), signed.subarray(-SIGNATURE_BYTES)];
     const made = (key: Uint8Array) => ed25519.verify(signature, body(signed), key, { zip215: false });
-    return header && this.keys.some(made) ? header : undefined;
+    return header && (this.checked.get(signed.join()) || this.keys.some(made)) ? header : undefined;
   }
 }
 

@@ -71,7 +71,10 @@ export class Client {
   protected feeder?: Feeder;
   protected playback?: Pacer;
   private following?: AbortController;
-  private feeds: Feed[] = [];
+  /** As `onFeeds` last had them. */
+  feeds: Feed[] = [];
+  /** What `play` was last given, and gave, unless that has been left. */
+  playing?: { video: HTMLVideoElement; feed: string; playback: Playback };
   private readonly programme: Programme;
   private closed = false;
 
@@ -85,7 +88,8 @@ export class Client {
 
   constructor(
     readonly venue: Venue,
-    options: Options,
+    private readonly options: Options,
+    private readonly leads = true,
   ) {
     const keys = new Keys(venue.manifestKeys.map(fromBase64));
     const show = (feeds: Feed[], firstCameras: Feed[]) => {
@@ -123,7 +127,21 @@ export class Client {
     playback.frameRate = this.venue.frameRate ?? playback.frameRate;
     this.followElement(video, playback);
     playback.start(cue);
+    this.playing = { video, feed, playback };
     return playback;
+  }
+
+  /** For angles.ts: one more viewer on this ticket, which begins at the same servers. It makes no reports, and has no list of feeds. */
+  another(): Client {
+    const servers = this.servers.fittestFirst();
+    const near = servers.map(({ id }) => id);
+    const begins = this.servers instanceof Edges ? { edges: servers } : { link: near[0], near };
+    return new Client({ ...this.venue, ...begins }, this.options, false);
+  }
+
+  /** For angles.ts: makes it one of so many viewers that divide the ticket's grant. */
+  share(angles: number): void {
+    this.viewer.phone.share(angles, this.leads);
   }
 
   /**
@@ -176,6 +194,7 @@ export class Client {
 
   protected watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Pacer): void {
     this.feeder?.player.close();
+    if (playback !== this.playing?.playback) this.playing = undefined;
     this.playback = playback;
     this.feeder = player && new Feeder(player, (rendition) => this.inits.get(rendition));
     this.viewer.watch(feed, cue);
@@ -233,6 +252,6 @@ export class Client {
   }
 
   private followProgramme(): void {
-    if (!this.closed) this.programme.follow(this.servers.useful());
+    if (!this.closed && this.leads) this.programme.follow(this.servers.useful());
   }
 }

@@ -1,11 +1,12 @@
-// What the library has beyond the fan page's needs, and so stays out of the script that every fan loads: a way in for hls.js, and the choice of tracks.
+// What the library has beyond the fan page's needs, and so stays out of the script that every fan loads: a way in for hls.js, the choice of tracks, and several angles.
 import type { HlsConfig } from "hls.js";
+import { Angles, type Tile, type TileState } from "./angles";
 import type { Angle, Feed } from "./discovery";
+import { MAX_PATHS } from "./generated";
 import { Client } from "./kestrel";
 import { hlsConfig } from "./loader";
 import { parseID } from "./media";
 import type { Part } from "./phone/phone";
-import type { Cue, Playback } from "./playback";
 import { Playlist } from "./playlist";
 import { type Choice, type Track, TrackChooser } from "./tracks";
 
@@ -13,13 +14,26 @@ export class Kestrel extends Client {
   /** For a page that plays with its own hls.js instead of `play`: pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
 
-  private playing?: [HTMLVideoElement, Playback];
-  private readonly chooser = new TrackChooser(this.tuner, () =>
-    this.playing?.[1] === this.playback ? this.playing : undefined,
-  );
+  private readonly chooser = new TrackChooser(this.tuner, () => this.playing);
+  private readonly angles = new Angles(this);
 
-  play(video: HTMLVideoElement, feed: string, cue?: Cue): Playback {
-    return (this.playing = [video, super.play(video, feed, cue)])[1];
+  /**
+   * Shows up to three other angles beside whatever `play` plays: silent, in step with it, and within the one grant. They copy its pauses, seeks and
+   * speed. Each call replaces the tiles of the last, so an empty list ends them.
+   */
+  playBeside(tiles: Tile[]): void {
+    if (tiles.length >= MAX_PATHS) throw new RangeError(`at most ${MAX_PATHS - 1} angles can play beside one`);
+    this.angles.show(tiles);
+  }
+
+  /** How each of those tiles is doing. Cover any that is not "playing", since it keeps its last picture. */
+  beside(): TileState[] {
+    return this.angles.states();
+  }
+
+  close(): void {
+    this.angles.show([]);
+    super.close();
   }
 
   /** The sound tracks and captions of a feed or an angle, as an origin has signed them. */

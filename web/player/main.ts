@@ -1,4 +1,5 @@
 // The player library. See docs/players.md.
+export type { Tile, TileState } from "./angles";
 export type { Options, Status } from "./kestrel";
 export { Kestrel } from "./library";
 export type { Angle, Edge, Feed, Link, Venue } from "./discovery";

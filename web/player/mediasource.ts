@@ -7,19 +7,21 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { firstPictureMs } from "./boxes";
 import { now, slept } from "./clock";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
-import { LEAST_PACE, SEGMENT_TIME } from "./generated";
+import { SEGMENT_TIME } from "./generated";
 import { partTimeOf, positionOf } from "./media";
 import { MILLISECOND, SECOND } from "./plan";
+import { Schedule, correction } from "./schedule";
 
 const lengthOf = ({ header }: Chunk) => partTimeOf(header.cadence);
 const total = (times: number[]) => times.reduce((sum, time) => sum + time, 0);
 
 /** How much a decoder needs to have beyond a picture, to show it. */
 const DECODER_S = 0.4;
-/** The element plays faster from when it is LATE_S behind the phone until it is within NEAR_S. At LOST_S it jumps. */
-const NEAR_S = 0.1;
-const LATE_S = 0.15;
+/** An element that is so late jumps, and so does one that is so far ahead of other angles. */
 const LOST_S = 2;
+const EARLY_S = 0.5;
+/** It is not hurried to within this of running dry. */
+const SPARE_S = 0.05;
 /** Chromium doubles its sound buffer at each underrun, and so each later freeze, unless a seek comes between. */
 const NUDGE_S = 0.002;
 /** Sound may begin up to 21 ms after the picture. Browsers start across that, and WebKit may never end a seek across it. */
@@ -63,8 +65,14 @@ export class MediaSourcePlayer implements Player {
   /** The chunk that was appended last, and where it ends on the timeline. */
   private last?: Chunk;
   private endS = 0;
+  /** Where the last chunks that were only to be decoded end. */
+  private shownS = 0;
   private runs: Run[] = [];
   private rate = 1;
+  private factor = 1;
+  private nextLook = 0;
+  private needsS = 2 * SPARE_S;
+  private schedule = new Schedule();
   /** The chunks that the phone timed for some other speed, or before a pause, are those that it had given by `timedFrom`. */
   private given = 0;
   private timedFrom = 0;
@@ -75,10 +83,12 @@ export class MediaSourcePlayer implements Player {
   constructor(
     private readonly video: HTMLVideoElement,
     private readonly keepsUp = () => true,
+    /** The picture to show in place of the one that is due, to keep in step with other elements. */
+    private readonly target: () => Point | undefined = () => undefined,
   ) {
     const { signal } = this.listening;
     video.addEventListener("waiting", () => this.underrun(), { signal });
-    video.addEventListener("timeupdate", () => this.pace(), { signal });
+    for (const type of ["timeupdate", "playing"]) video.addEventListener(type, () => this.pace(), { signal });
     video.disableRemotePlayback = true; // or a ManagedMediaSource never opens
     this.open();
   }
@@ -101,13 +111,13 @@ export class MediaSourcePlayer implements Player {
   /** Sets the speed. The phone's times are then ignored until `retimed`. */
   setRate(rate: number): void {
     this.video.defaultPlaybackRate = this.rate = rate;
-    this.playAt(rate);
-    this.timedFrom = Infinity;
+    this.playAt(1);
+    [this.timedFrom, this.schedule] = [Infinity, new Schedule()];
   }
 
   /** Says that the chunks from now on are timed for the present speed. */
   retimed(): void {
-    [this.timedFrom, this.sleptWhenTimed] = [this.given, slept()];
+    [this.timedFrom, this.sleptWhenTimed, this.schedule] = [this.given, slept(), new Schedule()];
   }
 
   /** A sleep makes all that is in hand overdue, though nobody has seen it. Only a viewing that keeps up with a camera may skip that. */
@@ -117,9 +127,13 @@ export class MediaSourcePlayer implements Player {
 
   /** Undefined until there is a picture to show. */
   showing(): Point | undefined {
-    const timeS = this.video.currentTime;
-    const run = this.runs.filter(({ fromS }, i) => i === 0 || fromS <= timeS).at(-1);
-    return run && { take: run.take, atMs: run.atMs + 1000 * (timeS - run.fromS) };
+    return this.pointAt(this.video.currentTime);
+  }
+
+  /** The picture that the phone means to be shown now, unless it has run dry. */
+  due(): Point | undefined {
+    const dueS = this.dueS() ?? Infinity;
+    return dueS < this.endS ? this.pointAt(dueS) : undefined;
   }
 
   /** How much media time it has in hand. */
@@ -129,20 +143,33 @@ export class MediaSourcePlayer implements Player {
   }
 
   /** Goes to a point, if that is in the buffer. A decoder needs some of what follows too. */
-  show({ take, atMs }: Point): boolean {
-    const { buffered } = this.video;
-    return this.runs.some((run, i) => {
-      const timeS = run.fromS + (atMs - run.atMs) / 1000;
-      const untilS = this.runs[i + 1]?.fromS ?? this.endS - (this.ended ? 0 : DECODER_S);
-      const held = buffered.length > 0 && timeS >= Math.max(run.fromS, buffered.start(0)) && timeS < untilS;
-      if (run.take !== take || !held) return false;
-      this.video.currentTime = timeS;
-      return true;
-    });
+  show(point: Point): boolean {
+    const timeS = this.timeOf(point);
+    if (timeS === undefined || !this.holds(timeS) || timeS >= this.endS - (this.ended ? 0 : DECODER_S)) return false;
+    this.video.currentTime = timeS;
+    return true;
+  }
+
+  private pointAt(timeS: number): Point | undefined {
+    const run = this.runs.filter(({ fromS }, i) => i === 0 || fromS <= timeS).at(-1);
+    return run && { take: run.take, atMs: run.atMs + 1000 * (timeS - run.fromS) };
+  }
+
+  /** Where the timeline has a point, if it does. */
+  private timeOf(point?: Point): number | undefined {
+    for (const [i, { take, atMs, fromS }] of this.runs.entries()) {
+      const timeS = take === point?.take ? fromS + (point.atMs - atMs) / 1000 : -1;
+      if (timeS >= fromS && timeS < (this.runs[i + 1]?.fromS ?? this.endS)) return timeS;
+    }
+  }
+
+  private holds(timeS: number): boolean {
+    return this.video.buffered.length > 0 && timeS >= this.video.buffered.start(0);
   }
 
   private open(): void {
     [this.source, this.buffer, this.last, this.endS, this.runs] = [new (sourceType()!)(), undefined, undefined, 0, []];
+    [this.schedule, this.shownS] = [new Schedule(), 0];
     const url = (this.video.src = URL.createObjectURL(this.source));
     this.source.addEventListener("sourceopen", () => this.append(), { signal: this.listening.signal });
     this.listening.signal.addEventListener("abort", () => URL.revokeObjectURL(url));
@@ -151,7 +178,7 @@ export class MediaSourcePlayer implements Player {
   /** Does the next piece of work, of which a SourceBuffer takes one at a time. */
   private append(): void {
     if (this.source.readyState !== "open" || this.buffer?.updating || this.video.error) return;
-    const lead = this.buffer ? 0 : this.lead();
+    const lead = this.last && this.waiting[0]?.header.index !== 0 ? 0 : this.lead();
     const [chunk] = this.waiting;
     if (!chunk || lead < 0) return this.rest();
     const sameInit = chunk.init === this.last?.init;
@@ -168,14 +195,29 @@ export class MediaSourcePlayer implements Player {
     // A key frame may be a little early. Before time 0 it would be dropped, and so would every picture up to the next.
     const early = !this.last && (firstPictureMs(chunk.init, chunk.bytes) ?? atMs) < atMs;
     if (lead > 0 || early) this.startAfter(lead / SECOND);
-    if (!this.last || !follows(this.last.header, chunk.header)) {
+    if (!this.last || lead > 0 || !follows(this.last.header, chunk.header)) {
       this.buffer.timestampOffset = this.endS - atMs / 1000;
       this.runs = [...this.runs.slice(-KEPT_S), { fromS: this.endS, take: chunk.header.take, atMs }];
     }
-    const detail = [chunk.captions, this.buffer.timestampOffset + chunk.header.seq * (SEGMENT_TIME / SECOND)];
+    const bytes = sameInit ? [] : [chunk.init];
+    do bytes.push(this.take().bytes);
+    while (this.waiting[0]?.header.index > 0); // each append takes a millisecond, and a tap may bring forty parts
+    this.type = type;
+    this.buffer.appendBuffer(concatBytes(...bytes));
+  }
+
+  /** Puts the first waiting chunk on the timeline. */
+  private take(): Chunk {
+    const chunk = this.waiting[0];
+    const detail = [chunk.captions, this.buffer!.timestampOffset + chunk.header.seq * (SEGMENT_TIME / SECOND)];
     if (chunk.captions) this.video.dispatchEvent(new CustomEvent("kestrelcaptions", { detail })); // for captions.ts
-    [this.last, this.type, this.endS] = [this.waiting.shift(), type, this.endS + lengthOf(chunk) / SECOND];
-    this.buffer.appendBuffer(sameInit ? chunk.bytes : concatBytes(chunk.init, chunk.bytes));
+    const { plays, partTime, skip } = chunk;
+    const [fromS, toS] = [skip, lengthOf(chunk)].map((time) => this.endS + time / SECOND);
+    if (skip > 0) this.shownS = fromS;
+    if (fromS < toS && this.given - this.waiting.length >= this.timedFrom)
+      this.schedule.add({ plays, until: plays + partTime * (1 - skip / lengthOf(chunk)), fromS, toS });
+    [this.last, this.endS] = [this.waiting.shift(), toS];
+    return chunk;
   }
 
   /** How much a seek skips of the waiting chunks, or -1 until one has come that is to be shown. */
@@ -188,9 +230,10 @@ export class MediaSourcePlayer implements Player {
     return shown < 0 ? -1 : shown * lengthOf(this.waiting[shown]) + this.waiting[shown].skip;
   }
 
-  /** Chromium may show what is at 0 before it heeds a seek, so a viewing that skips its key frame has nothing there. */
+  /** Leaves a gap before what is only to be decoded. Otherwise an element would run into that, or show it before it heeds a seek. */
   private startAfter(leadS: number): void {
-    this.endS = (2 * SEGMENT_TIME) / SECOND;
+    this.endS += (2 * SEGMENT_TIME) / SECOND;
+    if (this.last) return;
     this.source.setLiveSeekableRange(0, this.endS + leadS);
     this.video.currentTime = this.endS + leadS;
   }
@@ -211,26 +254,41 @@ export class MediaSourcePlayer implements Player {
     this.pace();
   }
 
+  /** What is left when an element runs dry is what its browser and its loudspeaker need in hand. */
   private underrun(): void {
-    if (!this.video.seeking && !this.video.paused && this.video.currentTime > 0) this.video.currentTime += NUDGE_S;
+    const { video } = this;
+    if (video.seeking || video.paused || video.currentTime === 0) return;
+    const leftS = this.endS - video.currentTime;
+    if (leftS < DECODER_S) this.needsS = Math.max(this.needsS, leftS + SPARE_S);
+    video.currentTime += NUDGE_S;
+  }
+
+  private dueS(): number | undefined {
+    return this.overslept() ? undefined : this.schedule.dueS(now(), this.rate);
   }
 
   private pace(): void {
     const { video, last } = this;
-    if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom || this.overslept()) return;
-    const partsAhead = 1 - last.skip / lengthOf(last) + (last.plays - now()) / last.partTime;
-    const dueS = this.endS - Math.max(0, partsAhead) * (lengthOf(last) / SECOND);
+    const targetS = this.timeOf(this.target());
+    const dueS = targetS ?? this.dueS();
+    if (!last || video.paused || this.waiting.length > 0 || dueS === undefined) return;
     const lateS = (dueS - video.currentTime) / this.rate;
-    if (lateS > LOST_S && !video.seeking) video.currentTime = dueS;
-    else if (video.readyState < video.HAVE_FUTURE_DATA) this.crossGap();
-    else if (lateS > LATE_S && partsAhead > 0) this.playAt((this.rate * 100) / LEAST_PACE);
-    else if (lateS < NEAR_S) this.playAt(this.rate);
+    const hidden = video.currentTime + SPARE_S < this.shownS && this.shownS <= dueS;
+    const jumps = hidden || lateS > LOST_S || (lateS < -EARLY_S && targetS && this.holds(dueS));
+    if (jumps && !video.seeking) return void (video.currentTime = dueS);
+    if (video.readyState < video.HAVE_FUTURE_DATA) return this.crossGap();
+    const spareS = this.endS - video.currentTime - this.needsS - lengthOf(last) / SECOND;
+    const factor = correction(Math.min(lateS, Math.max(spareS, 0)), this.factor, this.keepsUp());
+    if (factor !== this.factor) this.playAt(factor);
+    if (factor === 1) return;
+    video.cancelVideoFrameCallback?.(this.nextLook);
+    this.nextLook = video.requestVideoFrameCallback?.(() => this.listening.signal.aborted || this.pace());
   }
 
   /** WebKitGTK unmutes an element whose rate changes, and pauses it too, since sound needs a tap. */
-  private playAt(rate: number): void {
+  private playAt(factor: number): void {
     const { muted, paused } = this.video;
-    this.video.playbackRate = rate;
+    this.video.playbackRate = this.rate * (this.factor = factor);
     this.video.muted = muted;
     if (!paused && this.video.paused) this.video.play().catch(() => {}); // the element then shows that it is paused
   }
@@ -240,7 +298,7 @@ export class MediaSourcePlayer implements Player {
     const { buffered, currentTime } = this.video;
     for (let i = 0; i < buffered.length; i++) {
       if (buffered.start(i) > Math.max(currentTime, START_GAP_S))
-        return void (this.video.currentTime = buffered.start(i));
+        return void (this.video.currentTime = Math.max(buffered.start(i), this.shownS));
       if (buffered.end(i) > currentTime + DECODER_S) return;
     }
   }

@@ -5,7 +5,7 @@ import type { Chunk, Player } from "./feeder";
 import { Kind, PARTS, PART_TIME, Speed } from "./generated";
 import type { Header } from "./header";
 import { NO_FEED } from "./phone/feed";
-import type { Cue } from "./phone/seek";
+import { type Cue, TAP } from "./phone/seek";
 import { SECOND } from "./plan";
 import { type Cue as PageCue, Playback } from "./playback";
 
@@ -66,13 +66,13 @@ test("a camera leaves behind what it had in hand when the page slept", (t) => {
 
 /** A page whose clock the test moves, on a camera whose media time is that clock. */
 function onCamera(t: TestContext) {
-  const page = { ms: 100_000, video: new Video(), player: undefined as unknown as Player };
+  const page = { ms: 100_000, video: new Video(), player: undefined as unknown as Player, taps: [] as Cue[] };
   const [awakeMs, wallMs] = [performance.now(), Date.now()];
   t.mock.method(performance, "now", () => awakeMs + page.ms);
   t.mock.method(Date, "now", () => wallMs + page.ms);
-  const play = (cue: PageCue, heard: boolean) => {
+  const play = (cue: PageCue) => {
     page.player?.close();
-    const start = (player: Player) => (page.player = player);
+    const start = (player: Player, tap: Cue) => ((page.player = player), page.taps.push(tap));
     const playback = new Playback(page.video as unknown as HTMLVideoElement, { start, goOn() {}, rest() {} });
     playback.start(cue);
     const word = {
@@ -85,31 +85,27 @@ function onCamera(t: TestContext) {
       end: page.ms / 200,
       endAt: now(),
     };
-    playback.heard(heard ? word : NO_FEED, 2.5 * SECOND);
+    playback.heard(word, 2.5 * SECOND);
     return playback;
   };
   return { page, play };
 }
 
-for (const heard of [true, false]) {
-  test(`TestQuickChangesOfCameraStayLive, ${heard ? "after" : "before"} a link answers`, (t) => {
-    const { page, play } = onCamera(t);
-    let playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true }, true);
-    const behindMs = [];
-    for (let change = 0; change < 20; change++) {
-      page.ms += 400;
-      playback = play(playback.cue(), heard);
-      behindMs.push(Math.round(page.ms - playback.showing()!.atMs));
-    }
-    assert.deepEqual(behindMs, [2900, 3300, ...Array(18).fill(3500)]);
-    playback.catchUp();
-    assert.equal(Math.round(page.ms - playback.showing()!.atMs), 2500);
-  });
-}
+// A change that went on from the instant on the screen would lose the time for which the picture stood, and quick changes would add those up.
+test("TestQuickChangesOfCameraStayLive", (t) => {
+  const { page, play } = onCamera(t);
+  const playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true });
+  page.ms += 400;
+  playback.catchUp();
+  assert.deepEqual(page.taps, [TAP]);
+  page.ms += 400;
+  play(playback.cue()).catchUp();
+  assert.deepEqual(page.taps, [TAP, TAP, TAP]);
+});
 
 test("TestAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
   const { page, play } = onCamera(t);
-  const playback = play({ point: { take: 1, atMs: 60_000 } }, true);
+  const playback = play({ point: { take: 1, atMs: 60_000 } });
   page.ms += 20_000;
   assert.deepEqual([playback.cue().point?.atMs, playback.skippedMs()], [60_000, 0]);
   const [header, init] = [{ take: 1, seq: 45, index: 0 } as Header, new Uint8Array()];
@@ -120,7 +116,7 @@ test("TestAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
 test("TestALiveChangeToASlowerCameraIsSaidToGoBack", (t) => {
   const { page, play } = onCamera(t);
   const beginAt = (seq: number) => {
-    const playback = play({ point: { take: 1, atMs: 97_500 }, live: true }, true);
+    const playback = play({ point: { take: 1, atMs: 97_500 }, live: true });
     const [header, init] = [{ take: 1, seq, index: 0 } as Header, new Uint8Array()];
     page.player.add({ header, init, bytes: init, plays: now(), partTime: PART_TIME, skip: 0 } as Chunk);
     return [playback.earlierMs(), playback.skippedMs(), playback.earlierMs()];
@@ -132,7 +128,7 @@ test("TestALiveChangeToASlowerCameraIsSaidToGoBack", (t) => {
 test("a step is one frame at the venue's rate", (t) => {
   const { play } = onCamera(t);
   for (const rate of [25, 50]) {
-    const playback = play({ point: { take: 1, atMs: 90_000 } }, true);
+    const playback = play({ point: { take: 1, atMs: 90_000 } });
     playback.frameRate = rate;
     playback.step(3);
     assert.equal(playback.showing()!.atMs, 90_000 + 3500 / rate);

@@ -5,8 +5,7 @@
 // again only where that ends with a segment. The picture then goes on with no break, at the granted rung.
 import { now } from "./clock";
 import { type SeqDate, filmedAt, isBeforeLast, mediaTimeAt } from "./dates";
-import { type Distance, delayMsOf, excessMs, liveWithinMs } from "./distance";
-import { Kind, MAX_SEQ, SEGMENT_TIME, Speed } from "./generated";
+import { Kind, MAX_SEQ, MOST_BUFFER, MOST_RAISE, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
 import { type Header, endsSegment } from "./header";
 import { partTimeOf } from "./media";
@@ -22,6 +21,8 @@ export const SEGMENT_MS = SEGMENT_TIME / MILLISECOND;
 const RESERVE_S = 1;
 /** A smaller jump than this is not worth a word, nor a new start. */
 const NOTABLE_MS = 500;
+/** The time that a tap may take. */
+const START_MS = 500;
 /** Far more takes than can lie between the screen and the phone. */
 const KEPT_WORDS = 32;
 
@@ -30,10 +31,8 @@ export interface Cue {
   point?: Point;
   speed?: Speed;
   paused?: boolean;
-  /** Whether to keep up with the camera from the point on. */
+  /** Whether to keep up with the camera. It then starts at the feed's delay, as a tap does, and the point only tells what the fan expects. */
   live?: boolean;
-  /** How far behind the camera the point is. Only `Playback.cue` knows that. */
-  distance?: Distance;
 }
 
 interface Dated {
@@ -69,6 +68,8 @@ export class Playback {
   live = true;
   /** Of the last part that has gone to the element since it started. */
   last?: Header;
+  /** For angles.ts: the picture to show in place of the one that is due. */
+  target?: () => Point | undefined;
 
   private player!: MediaSourcePlayer;
   private sought?: Point;
@@ -78,10 +79,7 @@ export class Playback {
   private timed = true;
   /** What the links last said of each take, and under 0 of any. A paused picture may be of one that the phone has left. */
   private readonly words = new Map<number, Feed>();
-  private delayMs = delayMsOf(0);
-  /** When the sought picture was filmed, by the page's clock, if the cue told that. */
-  private soughtFilmedMs?: number;
-  private leastMs = Infinity;
+  private delayMs = 0;
   /** The picture from which `skippedMs` counts, and when it was on the screen. */
   private seen?: { point: Point; whenMs: number };
 
@@ -95,36 +93,35 @@ export class Playback {
     return this.player.showing() ?? this.sought;
   }
 
-  /** The cue that goes on from there. If it is to be live, and has fallen too far behind for that, it is of a later picture. */
+  /** For angles.ts: the picture that is due now, unless the phone has run dry or has not timed it. */
+  due(): Point | undefined {
+    return this.player.due();
+  }
+
+  /** For angles.ts: something that is new at each start. */
+  get started(): object {
+    return this.player;
+  }
+
+  /** The cue that goes on from there. */
   cue(): Cue {
-    const [point, behindMs] = [this.showing(), this.behindMs()];
-    const cue = { point, speed: this.speed, paused: this.paused, live: this.live };
-    if (!this.live || !point || behindMs === undefined) return cue;
-    const leastMs = Math.min(this.leastMs, behindMs);
-    const skipMs = excessMs({ behindMs, leastMs }, this.delayMs);
-    return {
-      ...cue,
-      point: { ...point, atMs: point.atMs + skipMs },
-      distance: { behindMs: behindMs - skipMs, leastMs },
-    };
+    return { point: this.showing(), speed: this.speed, paused: this.paused, live: this.live };
   }
 
   /** How long ago the picture on the screen reached an origin. It is undefined for a replay, and until that is known. */
   behindMs(): number | undefined {
     const [point, window] = [this.showing(), this.window()];
-    if (point && point.take === window?.take) return window.toMs - point.atMs;
-    return this.last || this.soughtFilmedMs === undefined ? undefined : nowMs() - this.soughtFilmedMs;
+    return point && point.take === window?.take ? window.toMs - point.atMs : undefined;
   }
 
-  /** The furthest behind that counts as live in this venue. */
+  /** The furthest behind that counts as live: as far as a phone falls back after a stall. */
   liveWithinMs(): number {
-    return liveWithinMs(this.delayMs);
+    return this.delayMs + MOST_RAISE / MILLISECOND + START_MS;
   }
 
-  /** Skips to the venue's delay behind the camera, unless it is about there. */
+  /** Skips to the feed's delay behind the camera, unless it is about there. */
   catchUp(): void {
-    const [point, lateMs] = [this.showing(), (this.behindMs() ?? 0) - this.delayMs];
-    if (point && lateMs > NOTABLE_MS) this.start({ point: { ...point, atMs: point.atMs + lateMs }, live: true });
+    if ((this.behindMs() ?? 0) - this.delayMs > NOTABLE_MS) this.start({});
   }
 
   /**
@@ -194,40 +191,46 @@ export class Playback {
   seek(point: Point): void {
     this.see(point);
     if (this.paused && this.player.show(point)) this.settle();
-    else this.start({ ...this.cue(), point, live: false, distance: undefined });
+    else this.start({ ...this.cue(), point, live: false });
   }
 
   /** Starts afresh. */
-  start({ point, speed = Speed.FullSpeed, paused = false, live = !point, distance }: Cue): void {
+  start({ point, speed = Speed.FullSpeed, paused = false, live = !point }: Cue): void {
     this.sought = point && { take: point.take, atMs: Math.max(0, Math.round(point.atMs)) };
     [this.speed, this.paused, this.live] = [speed, paused, live && !paused && speed === Speed.FullSpeed];
-    [this.soughtFilmedMs, this.leastMs] = [
-      point && distance && nowMs() - distance.behindMs,
-      (point && distance?.leastMs) ?? Infinity,
-    ];
     this.see(this.sought);
     [this.last, this.fetching, this.timed] = [undefined, speed, !paused];
-    this.player = new MediaSourcePlayer(this.video, () => this.live && !this.last?.length);
+    this.player = new MediaSourcePlayer(
+      this.video,
+      () => this.live && !this.last?.length,
+      () => this.target?.(),
+    );
     this.player.setRate(2 ** -speed);
     this.player.retimed();
     if (paused) this.video.pause();
     else this.play();
-    this.phone.start(this.player, { take: 0, atMs: 0, ...this.sought, speed, live: this.live, in: 0 });
+    this.phone.start(this.player, {
+      take: 0,
+      atMs: 0,
+      ...(this.live ? {} : this.sought),
+      speed,
+      live: this.live,
+      in: 0,
+    });
   }
 
   /** Hears of each part that has gone to the player. */
   handed(header: Header): void {
     this.last = header;
-    this.leastMs = Math.min(this.leastMs, this.behindMs() ?? Infinity);
     this.settle();
   }
 
-  /** Hears what the links say of the feed, and of the venue's delay. */
+  /** Hears what the links say of the feed, and of its delay. */
   heard(word: Feed, liveDelay: Duration): void {
     if (word.kind === Kind.Live) this.words.set(0, word).set(word.take, word);
     for (const take of this.words.keys())
       if (this.words.size > KEPT_WORDS && take && take !== this.showing()?.take) this.words.delete(take);
-    if (liveDelay > 0) this.delayMs = delayMsOf(liveDelay);
+    if (liveDelay > 0) this.delayMs = Math.min(liveDelay, MOST_BUFFER) / MILLISECOND;
     if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
   }
 

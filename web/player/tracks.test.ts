@@ -40,7 +40,7 @@ test("a viewing starts again only if its take has the chosen sound elsewhere, an
       sources: () => ["liar", "honest"].map((url, id) => ({ id, name: url, url })),
       vouched: (_, signed) => signed === "good",
     },
-    () => [{} as HTMLVideoElement, playback],
+    () => ({ video: {} as HTMLVideoElement, playback }),
   );
   await chooser.choose({ sound: spanish });
   for (last.take of [1, 2, 3]) await chooser.follow();

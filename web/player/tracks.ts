@@ -76,7 +76,7 @@ export class TrackChooser {
 
   constructor(
     private readonly tuner: Tuner,
-    private readonly watching: () => [HTMLVideoElement, Playback] | undefined,
+    private readonly watching: () => { video: HTMLVideoElement; playback: Playback } | undefined,
   ) {}
 
   /** A take's sound tracks and captions. It fails if no link gives a list that an origin has signed. */
@@ -100,14 +100,14 @@ export class TrackChooser {
 
   /** Is to be called often while something plays. It starts again at the same instant if another track is to play. */
   async follow(): Promise<void> {
-    const [video, playback] = this.watching() ?? [];
+    const { video, playback } = this.watching() ?? {};
     const last = playback?.last;
     if (!video || !last || this.settledFor === fullName(last)) return;
     const [turn, { choice }] = [++this.turns, this];
     this.settledFor = fullName(last);
     const tracks = choice.sound || choice.captions ? await this.list(last).catch(() => undefined) : [];
     if (turn !== this.turns) return;
-    if (!tracks || this.watching()?.[1] !== playback) return void (this.settledFor = "");
+    if (!tracks || this.watching()?.playback !== playback) return void (this.settledFor = "");
     if (choice.captions && this.shown?.video !== video) this.shown = { video, captions: new Captions(video) };
     const { sound, captions } = resolve(tracks, choice);
     const was = this.sides;

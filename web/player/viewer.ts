@@ -11,6 +11,8 @@ import { decode, encode, subprotocols } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
+/** More headers than this in one frame would only let a link keep the browser busy. */
+const MOST_PREPARED = 100;
 
 /** The last dial to one server, which is an edge or a link with an address of its own. */
 interface Call {
@@ -36,6 +38,21 @@ function hangUp(call: Call | undefined): void {
   call.socket = undefined;
 }
 
+/** Does what one socket asks for in order, for as long as that is wanted. Nothing is put off unless there is something to wait for. */
+class Turns {
+  private last?: Promise<void>;
+
+  constructor(private readonly wanted: () => boolean) {}
+
+  after(awaited: Promise<unknown>[], act: () => void): void {
+    if (!this.last && awaited.length === 0) return act();
+    const turn = (this.last = Promise.allSettled([this.last, ...awaited]).then(() => {
+      if (this.last === turn) this.last = undefined;
+      if (this.wanted()) act();
+    }));
+  }
+}
+
 export class Viewer {
   readonly phone: Phone;
   private readonly servers = new Map<EdgeID, Server>();
@@ -44,7 +61,7 @@ export class Viewer {
 
   /** `advanced` is called after each step of the phone's, with the parts that have come up to play. */
   constructor(
-    config: Omit<Config, "entropy" | "zeroMs" | "seed" | "blindDial" | "edges">,
+    private readonly config: Omit<Config, "entropy" | "zeroMs" | "seed" | "blindDial" | "edges">,
     private readonly advanced: (parts: Part[]) => void,
   ) {
     this.phone = new Phone({
@@ -120,15 +137,17 @@ export class Viewer {
     const call: Call = { refusal: "", ...last, socket, turn, unanswered: true };
     this.calls.set(route.edge, call);
     socket.binaryType = "arraybuffer";
+    const inTurn = new Turns(() => call.socket === socket);
     socket.onmessage = ({ data }) => {
       call.refusal = "";
       call.unanswered = false;
       server.url = urls[turn];
-      this.receive(route, new Uint8Array(data));
+      const frame = new Uint8Array(data);
+      inTurn.after(this.prepare(frame), () => this.receive(route, frame));
     };
     socket.onclose = ({ code, reason }) => {
       call.refusal = code === POLICY_VIOLATION ? reason : "";
-      this.lose(route, code === POLICY_VIOLATION);
+      inTurn.after([], () => this.lose(route, code === POLICY_VIOLATION));
     };
   }
 
@@ -136,6 +155,18 @@ export class Viewer {
     hangUp(this.calls.get(route.edge));
     this.phone.lost(now(), route, rejected);
     this.advance();
+  }
+
+  /** Begins to check a frame's signatures. A tap on a feed with short parts brings up to 80 before its first picture. */
+  private prepare(frame: Uint8Array): Promise<unknown>[] {
+    const headers: Uint8Array[] = [];
+    try {
+      for (const m of decode(frame)) {
+        if (m.type === "piece") headers.push(m.signed, ...m.sides.map((side) => side.signed));
+        if (m.type === "status") headers.push(...m.statements);
+      }
+    } catch {} // receive finds the same fault
+    return headers.slice(0, MOST_PREPARED).flatMap((signed) => this.config.keys.prepare(signed) ?? []);
   }
 
   private receive(route: Route, frame: Uint8Array): void {
