@@ -20,7 +20,7 @@ RELEASED ?= f23da6c
 
 PLAYER_MODULES = lab/demo/testdata/players/node_modules
 
-.PHONY: supply bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test test-full test-all lint fuzz web deps help
+.PHONY: supply bugs delay desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test test-full test-all lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -80,6 +80,9 @@ promises: build deps bin/promtool ## Record clients amid faults drawn from SEED,
 
 page: deps ## Work the fan page's controls in Chromium, before two cameras that film one clock; screenshots go to runs/page
 	go test ./lab/demo -count=1 -v -run TheControls -shots '$(CURDIR)/runs/page'
+
+delay: deps ## Read a clock off the picture in Chromium: a tap's wait, and the delay of the page, of hls.js on the gateway and of ten screens; takes 4 idle cores
+	cd lab/fans && go test -run '^$$' -bench 'Delay|TenScreens' -benchtime 12x -timeout 0
 
 desk: deps ## Mark and cut a replay in the console while a fan watches, in Chromium; then time that with six cameras
 	go test ./lab/demo -count=1 -v -run TheDesk -desk -bench CutToScreen -benchtime 7x
