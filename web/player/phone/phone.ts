@@ -299,7 +299,7 @@ export class Phone {
     this.reporter.waited += v.stalled(now);
     if (v.started) this.aim.raise(now, v.stalled(now));
     const hasRoom = paths.reach() > div(v.needs(v.segments[0].choice.bitrate) * 5, 4);
-    v.steer(now, this.aim, this.dates(), v.inHand(now), hasRoom);
+    v.steer(now, this.aim, this.dates(), v.inHand(now), header.rung, hasRoom);
     const plays = v.pass(now);
     const skipped =
       v.last?.take === header.take && !v.rewound ? Math.max(0, v.firstOf(header.seq) + header.index - v.played) : 0;

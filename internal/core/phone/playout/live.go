@@ -83,11 +83,12 @@ func (h *Playhead) TooNear(c *clock.Clock, a *Aim, inHand time.Duration) bool {
 	return h.Feed.Kind == media.Live && inHand < least && h.Due < until && !c.Reached(until)
 }
 
-// Steer sets the speed of the next part, so as to be on schedule by its segment's end. It is faster only while half of the aim is in hand.
+// Steer sets the speed of the next part, so as to be on schedule by its segment's end. To play faster takes bytes, which on a full link come
+// out of the buffers until a rung pays for them. So it needs half of the aim in hand, and three quarters on the lowest rung.
 //
 // On a busy link a viewing may never have that, since it is sent each part only the link's slack before that plays. But the link does so
-// however fast it plays. So one whose paths have room makes do with a quarter, if it is stuck or less than a part behind.
-func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duration, hasRoom bool) {
+// however fast it plays. So one whose paths have room makes do with a quarter, if it is stuck, or has under a part to pay for.
+func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duration, rung plan.Rung, hasRoom bool) {
 	var behind, ahead time.Duration
 	aim, plays, part := a.At(now), max(now, h.Due), h.Feed.PartTime()
 	if h.scheduled() && h.Lead == 0 {
@@ -96,7 +97,13 @@ func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duratio
 	if behind+aim <= a.furthest() {
 		h.allowedAt = plays
 	}
-	if makesDo := hasRoom && (h.stuck(plays) || behind < part); inHand < aim/4 || inHand < aim/2 && !makesDo {
+	quarters := time.Duration(2)
+	if hasRoom && (h.stuck(plays) || behind < part && rung > 0) {
+		quarters = 1
+	} else if rung == 0 && !h.stuck(plays) {
+		quarters = 3
+	}
+	if inHand < aim*quarters/4 {
 		behind = 0
 	}
 	if ahead == 0 {

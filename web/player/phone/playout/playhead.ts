@@ -146,13 +146,14 @@ export class Playhead {
   }
 
   /** Sets the speed of the next part. */
-  steer(now: Duration, a: Aim, d: Dates, inHand: Duration, hasRoom: boolean): void {
+  steer(now: Duration, a: Aim, d: Dates, inHand: Duration, rung: number, hasRoom: boolean): void {
     const [aim, plays, part] = [a.at(now), Math.max(now, this.due), this.usualTime];
     const steers = this.scheduled && this.lead === 0;
     let behind = steers ? Math.max(0, plays - d.filmed - aim) : 0;
     let ahead = steers ? Math.max(0, d.due - IN_STEP - plays) : 0;
     if (behind + aim <= a.furthest()) this.allowedAt = plays;
-    if (inHand < div(aim, hasRoom && (this.stuck(plays) || behind < part) ? 4 : 2)) behind = 0;
+    const makesDo = hasRoom && (this.stuck(plays) || (behind < part && rung > 0));
+    if (inHand < div(aim * (makesDo ? 1 : rung === 0 && !this.stuck(plays) ? 3 : 2), 4)) behind = 0;
     if (ahead === 0) this.inStepAt = plays;
     else if (plays < this.inStepAt + NEAR_FOR) ahead = 0;
     const wanted = part + div(ahead - behind, this.perSegment - this.nextIndex);
