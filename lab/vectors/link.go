@@ -235,7 +235,6 @@ func (l *link) feed(name string, further time.Duration) proto.Feed {
 	if l.lag > 0 && l.id == 0 && feed.Kind == media.Live { // it dates the camera back
 		feed.EndAt -= time.Second
 	}
-	feed.Rushed = l.kbps%7 == 0
 	if feed.Kind == media.Live && l.liveDelay%3 == 0 {
 		feed.Delay = l.liveDelay / 2
 	}

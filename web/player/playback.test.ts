@@ -82,7 +82,6 @@ function onCamera(t: TestContext) {
       start: 0,
       oldest: 0,
       delay: 0,
-      rushed: false,
       end: page.ms / 200,
       endAt: now(),
     };

@@ -5,7 +5,7 @@ import type { Duration } from "../plan";
 
 export type Feed = Status["feed"];
 
-export const NO_FEED: Feed = { take: 0, kind: 0, cadence: 0, start: 0, rushed: false, end: 0, endAt: 0, oldest: 0, delay: 0 };
+export const NO_FEED: Feed = { take: 0, kind: 0, cadence: 0, start: 0, end: 0, endAt: 0, oldest: 0, delay: 0 };
 
 export const frontOf = (feed: Feed) => seqOf(feed.end, feed.cadence);
 
@@ -18,7 +18,6 @@ export const delayOf = ({ feed, liveDelay }: Status): Duration => feed.delay || 
 export interface Dates {
   filmed: Duration;
   due: Duration;
-  rushed: boolean;
 }
 
 /** It counts from the newest segment, since a whole take's nanoseconds are more than a number holds exactly. */

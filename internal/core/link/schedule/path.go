@@ -86,11 +86,7 @@ func (s *Scheduler) findNext(now time.Duration, p *Path) {
 	sub, store, before := &p.Subscription, s.Link.Store(), p.next
 	s.queue.remove(p)
 	lackingSince := cmp.Or(sub.lackingSince, now)
-	tapped := sub.Tapped.Take != 0
 	p.blocked, p.gatheredUntil, sub.lackingSince = !sub.resolve(now, store, s.LiveDelay), 0, 0
-	if !tapped {
-		sub.Rushed = p.IsPhone() && s.rushed(now, p)
-	}
 	if p.blocked || s.unplaced(p) {
 		return
 	}

@@ -70,8 +70,6 @@ type Scheduler struct {
 	awaiting map[media.Ref][]*Path
 	frames   []Frame
 	dry      bool // see turns.go
-	// hiddenUntil is when the runs that taps have hidden will be paid for (rush.go).
-	hiddenUntil time.Duration
 	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
 	aboveGrants *rate.Limiter
 }

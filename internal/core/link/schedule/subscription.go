@@ -26,8 +26,6 @@ type Subscription struct {
 	start int
 	// Tapped is what the link took this viewing's tap for, so that a tap that is sent again means the same.
 	Tapped proto.Feed
-	// Rushed says that it had no time for the parts that this tap would hide.
-	Rushed bool
 
 	// name is Feed without a take. All paths share its bytes, so they are in the cache whenever a segment is looked up.
 	name             unique.Handle[string]

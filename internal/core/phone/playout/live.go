@@ -39,10 +39,7 @@ const (
 
 // Dates are the links' word on the playhead's part: the latest at which any says that it was Filmed, and the soonest at which any has it Due on
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
-type Dates struct {
-	Filmed, Due time.Duration
-	Rushed      bool // as in proto.Feed, by any link
-}
+type Dates struct{ Filmed, Due time.Duration }
 
 func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
 
@@ -61,11 +58,7 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 	if h.landsBy == 0 {
 		h.landsBy = max(c.Now, h.Due) + landWithin
 	}
-	aim := a.At(c.Now)
-	if d.Rushed { // any further back, it would have to leave picture out later
-		aim = a.furthest() - h.Feed.PartTime()
-	}
-	late := max(c.Now, h.Due) - d.Filmed - aim
+	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
 	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())
 	switch {
 	case h.Started && (a.Delay >= proto.LeastLiveDelay || late < leastJump):

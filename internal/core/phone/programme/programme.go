@@ -85,9 +85,9 @@ func (p *Programme) Dates(feed proto.Feed, delay time.Duration, at media.PartNum
 	d := playout.Dates{Filmed: feed.FilmedAt(at), Due: feed.FilmedAt(at) + delay}
 	for _, a := range p.paths.All {
 		if word := a.Status.Feed; word.Take == feed.Take && p.Fits(word) {
-			d = playout.Dates{Filmed: max(d.Filmed, word.FilmedAt(at)), Due: min(d.Due, word.FilmedAt(at)+word.DelayOr(a.Status.LiveDelay)), Rushed: d.Rushed || word.Rushed}
+			d = playout.Dates{Filmed: max(d.Filmed, word.FilmedAt(at)), Due: min(d.Due, word.FilmedAt(at)+word.DelayOr(a.Status.LiveDelay))}
 		}
 	}
 	transit := p.paths.Nearest() / 2 // a link reads the phone's clock that much too early
-	return playout.Dates{Filmed: d.Filmed + transit, Due: d.Due + transit, Rushed: d.Rushed}
+	return playout.Dates{Filmed: d.Filmed + transit, Due: d.Due + transit}
 }

@@ -128,7 +128,7 @@ export class Playhead {
     if (!this.scheduled) return false;
     const from = Math.max(c.now, this.due);
     this.landsBy ||= from + LAND_WITHIN;
-    const late = from - d.filmed - (d.rushed ? a.furthest() - this.usualTime : a.at(c.now));
+    const late = from - d.filmed - a.at(c.now);
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
     if (this.started && (a.delay >= LEAST_LIVE_DELAY || late < LEAST_JUMP)) return false;
     if (this.started && hidden >= whole) return !c.reached(this.due - PLAYER_LEAD);

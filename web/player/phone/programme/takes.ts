@@ -151,20 +151,18 @@ export class Takes {
       endAt: Math.min(endAt, endedBy),
       oldest: s.oldest,
       delay: 0,
-      rushed: false,
     };
   }
 
   dates(feed: Feed, delay: Duration, at: number, paths: Paths): Dates {
-    const d = { filmed: filmedAt(feed, at), due: filmedAt(feed, at) + delay, rushed: false };
+    const d = { filmed: filmedAt(feed, at), due: filmedAt(feed, at) + delay };
     for (const { status } of paths.all) {
       if (status.feed.take !== feed.take || !this.fits(status.feed)) continue;
-      d.rushed ||= status.feed.rushed;
       const filmed = filmedAt(status.feed, at);
       [d.filmed, d.due] = [Math.max(d.filmed, filmed), Math.min(d.due, filmed + delayOf(status))];
     }
     const transit = div(paths.nearest(), 2);
-    return { ...d, filmed: d.filmed + transit, due: d.due + transit };
+    return { filmed: d.filmed + transit, due: d.due + transit };
   }
 
   private kept(take: number): Statement | undefined {
