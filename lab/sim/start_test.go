@@ -77,7 +77,7 @@ func TestATapOnWhatNoLinkHoldsStartsAtOnce(t *testing.T) {
 		s.Events = append(s.Events, scenario.Event{AtS: 1 + 1.3*float64(i), Do: scenario.Watch, Feed: name})
 	}
 	w := newWorld(s, 1, storm{}, "")
-	for _, e := range s.Events {
+	for i, e := range s.Events {
 		w.at(e.AtS, func() {
 			for _, l := range w.edges {
 				if _, held := l.relay.Parts(l.clock(), media.Ref{Feed: e.Feed, Take: 1}); held {
@@ -85,9 +85,15 @@ func TestATapOnWhatNoLinkHoldsStartsAtOnce(t *testing.T) {
 				}
 			}
 		})
-		w.at(e.AtS+0.04, func() {
+		within := 40 * ms
+		if i%2 == 0 { // and the time that its paths need for what it is not to show
+			began := plan.SegmentTime * time.Duration(i) / time.Duration(len(s.Feeds))
+			hidden := ((zero + scenario.Duration(e.AtS) - began - s.LiveDelay()) % plan.SegmentTime).Truncate(media.PartTime)
+			within += plan.Kbps(2 * 20_000).Time(s.Ladder[0].Bytes(hidden))
+		}
+		w.at(e.AtS+within.Seconds(), func() {
 			if !w.playedSince(0, e.AtS+actS) {
-				t.Errorf("%s has not started 40 ms after the tap", e.Feed)
+				t.Errorf("%s has not started %v after the tap", e.Feed, within)
 			}
 		})
 	}

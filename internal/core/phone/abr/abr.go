@@ -50,8 +50,8 @@ type Situation struct {
 	Parts      int
 	// Begun is nil unless it already has a rung. Late says that a part is overdue, or has lost its path.
 	Late bool
-	// Rescued says that the viewing has had to ask a second path for some part.
-	Rescued bool
+	// Rescued says that the viewing has had to ask a second path for some part, and Short that no link sends its viewers two thirds of the aim ahead.
+	Rescued, Short bool
 	// Pressed says that what is in hand would not outlast a lost packet and ten round trips, or that the links have no plan.
 	Pressed bool
 	Begun   *Begun
@@ -109,7 +109,8 @@ func (s *Situation) safe(b *Begun) bool {
 		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < briefStall)
 	}
 	// Until the viewer has settled its rates may be guesses. So it heeds jammed links, and a short buffer once a rescue has shown them wrong.
-	if !s.Settled && (s.Burst == 0 || s.Rescued && s.InHand < s.Aim/3) {
+	// In a rush its grant is also from before the others came, which shows first in the links' slack.
+	if !s.Settled && (s.Burst == 0 || s.InHand < s.Aim/3 && (s.Rescued || s.Short && b.Rung > 1)) {
 		return false
 	}
 	f := s.forecast(b, s.Sure)

@@ -29,6 +29,7 @@ export interface Situation {
   parts: number;
   late: boolean;
   rescued: boolean;
+  short: boolean;
   pressed: boolean;
   begun?: Begun;
 }
@@ -55,7 +56,7 @@ function safe(s: Situation, rung: Rung): boolean {
   const usual = (index: number) => usualBytes(s.cadence, s.ladder[rung], index, ALL_SLICES);
   if (s.inHand === 0)
     return usual(0) + div(s.skip, partTimeOf(s.cadence)) * usual(1) <= s.burst && (!s.speed || s.stalled < BRIEF_STALL);
-  if (!s.settled && (s.burst === 0 || (s.rescued && s.inHand < div(s.aim, 3)))) return false;
+  if (!s.settled && (s.burst === 0 || (s.inHand < div(s.aim, 3) && (s.rescued || (s.short && rung > 1))))) return false;
   const { lead, left } = forecast(s, { rung }, s.sure);
   return lead <= s.inHand && left >= div(2 * s.aim, 3);
 }
