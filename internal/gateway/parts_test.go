@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
 // camera is a gateway's viewing, whose parts are numbered from its tap on.
@@ -62,11 +61,11 @@ func TestAPlayerStartsWithThePictureThatTheViewerWouldShow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := tapCamera(9)
 		first, _ := c.get("index.m3u8", "")
-		wantLines(t, first.Body, "TIME-OFFSET=0.6,PRECISE=YES", "CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.000", "PART-TARGET=0.2",
-			`DURATION=0.2,URI="1.0.ts",INDEPENDENT=YES`, `DURATION=0.2,URI="1.1.ts"`, `PRELOAD-HINT:TYPE=PART,URI="1.2.ts"`)
+		wantLines(t, first.Body, "TIME-OFFSET=0.6,PRECISE=YES", "CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.000", "PART-TARGET=0.2", `PRELOAD-HINT:TYPE=PART,URI="1.0.ts"`)
 		time.Sleep(1500 * time.Millisecond)
 		reopened, _ := c.get("index.m3u8", "")
-		wantLines(t, reopened.Body, "TIME-OFFSET=2.1,PRECISE=YES")
+		wantLines(t, reopened.Body, "TIME-OFFSET=2.1,PRECISE=YES",
+			`DURATION=0.2,URI="1.0.ts",INDEPENDENT=YES`, `DURATION=0.2,URI="1.1.ts"`, `PRELOAD-HINT:TYPE=PART,URI="1.2.ts"`)
 	})
 }
 
@@ -80,9 +79,10 @@ func TestARequestIsHeldUntilItsPartHasCome(t *testing.T) {
 		has    string
 	}{
 		{6, "index.m3u8", http.StatusOK, later, "\n0.ts\n"},
-		{9, "index.m3u8?_HLS_msn=1&_HLS_part=1", http.StatusOK, 0, `"1.1.ts"`},
-		{9, "index.m3u8?_HLS_msn=1&_HLS_part=2", http.StatusOK, later, `0.2,URI="1.2.ts"`},
-		{9, "index.m3u8?_HLS_msn=1&_HLS_part=3", http.StatusOK, hls.LongestHold, `0.2,URI="1.2.ts"`},
+		{9, "index.m3u8?_HLS_msn=0&_HLS_part=9", http.StatusOK, 0, `HINT:TYPE=PART,URI="1.0.ts"`},
+		{9, "index.m3u8?_HLS_msn=1&_HLS_part=1", http.StatusOK, 8*media.PartTime - listedAhead, `0.2,URI="1.1.ts"`},
+		{7, "index.m3u8?_HLS_msn=1&_HLS_part=0", http.StatusOK, later, `0.2,URI="1.0.ts"`},
+		{9, "index.m3u8?_HLS_msn=1&_HLS_part=3", http.StatusOK, reloadWithin, `0.2,URI="1.2.ts"`},
 		{9, "index.m3u8?_HLS_msn=9", http.StatusBadRequest, 0, "too far ahead"},
 		{9, "index.m3u8?_HLS_part=1", http.StatusBadRequest, 0, "_HLS_msn"},
 		{9, "1.1.ts", http.StatusOK, 0, "11"},
@@ -116,5 +116,6 @@ func TestListedPartsHaveTheirOwnLengthsAndKeyFrames(t *testing.T) {
 	for _, h := range []media.Header{{}, {Index: 1}, {Cadence: 20}, {Cadence: 20, Index: 1}} {
 		v.add(&h, nil, playout{plays: time.Now()})
 	}
-	wantLines(t, v.listParts(time.Now()), "PART-TARGET=0.2", `0.2,URI="0.1.ts"`, `0.1,URI="0.2.ts",INDEPENDENT=YES`, `0.1,URI="0.3.ts"`)
+	playlist, _ := v.listParts(time.Now())
+	wantLines(t, playlist, "PART-TARGET=0.2", `0.2,URI="0.1.ts"`, `0.1,URI="0.2.ts",INDEPENDENT=YES`, `0.1,URI="0.3.ts"`)
 }
