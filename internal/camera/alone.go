@@ -41,7 +41,7 @@ func (f *feeder) playAlone(ctx context.Context) error {
 			select {
 			case sound := <-f.sounds:
 				if !sound.EndsPiece && !f.unscheduled(sound, &f.reached.sound) {
-					f.watchdog.Stop() // it may have to wait for its turn
+					f.watchdog.Reset(startTime) // it may have to wait for its turn
 					return sound, true
 				}
 			case _, more := <-pictures:
@@ -74,6 +74,8 @@ func (st *station) playRadio(ctx context.Context, d *decode.Decoder, next func(c
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	st.noteLive(d.Facts)
+	s := st.sender
+	s.stated, s.flushing, s.audit.counted, s.dater.starved = timeline.Stated{}, false, false, false // as an earlier connection's pictures left them
 	r, began := &radio{rungs: len(st.ladder)}, time.Now()
 	if schedule := d.Facts.Schedule.Load(); schedule != nil {
 		began = cmp.Or(schedule.Due, began)
@@ -103,8 +105,8 @@ func (st *station) playRadio(ctx context.Context, d *decode.Decoder, next func(c
 		return side.Samples{Stamp: from, Bytes: sound.Bytes}, more
 	}
 	ended := r.Encode(ctx, side.SoundKbps(st.ladder), 1, lay, func() {
-		st.sender.audit.unsure, st.sender.skew = d.Facts.InDoubt(), st.client.Skew()
-		if err = cmp.Or(err, r.send(st.sender)); err != nil {
+		s.audit.unsure, s.skew = d.Facts.InDoubt(), st.client.Skew()
+		if err = cmp.Or(err, r.send(s)); err != nil {
 			stop()
 		}
 	})

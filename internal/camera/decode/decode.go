@@ -127,8 +127,8 @@ func New(size Size, live bool, log *slog.Logger) *Decoder {
 	return d
 }
 
-// Began tells whether any picture has been decoded.
-func (d *Decoder) Began() bool { return d.saw.Load() }
+// Began tells whether any picture has been decoded, or any sound of a source that has none.
+func (d *Decoder) Began() bool { return d.saw.Load() || d.heard.Load() && !d.Pictured() }
 
 // Pictured tells whether the source has listed a track of pictures.
 func (d *Decoder) Pictured() bool { return d.pictured.Load() }

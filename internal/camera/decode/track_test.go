@@ -37,3 +37,12 @@ func TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 		t.Errorf("%d frames of about 188: %v", len(d.Sound), err)
 	}
 }
+
+// A live playlist is opened again if it moves on before it has begun.
+func TestASourceWithNoPictureBeginsWithItsSound(t *testing.T) {
+	d := New(hd, false, slog.Default())
+	d.SoundAlone = true
+	if err := d.Input(t.Context(), strings.Fields("-f lavfi -i sine=d=1")); err != nil || !d.Began() || d.Pictured() {
+		t.Errorf("it has begun: %v, and has a picture: %v: %v", d.Began(), d.Pictured(), err)
+	}
+}

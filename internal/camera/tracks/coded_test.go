@@ -75,9 +75,11 @@ func TestAPictureEndsAtItsStuffingOnlyWhileThatHasAlwaysBeenItsEnd(t *testing.T)
 
 func TestLivePicturesGoWholeUnlessAPESIsNotOnePicture(t *testing.T) {
 	for want, texts := range map[string][]string{
-		"matroska 1 2 3":        {firstSlice + "<0>", sps + firstSlice + "<1>", "+" + furtherSlice + "<2>", firstSlice + "<3>"},
-		"mpegts 1 2 3":          {sps + firstSlice + "<1>", "+" + firstSlice + "<2>", firstSlice + "<3>"},
-		"matroska 1 mpegts 2 3": {sps + firstSlice + "<1>", "<2>" + firstSlice, firstSlice + "<3>"},
+		"matroska 1 2 3":          {firstSlice + "<0>", sps + firstSlice + "<1>", firstSlice + "<2>", "+" + furtherSlice + "<3>"},
+		"mpegts 1 2":              {"+" + sps + firstSlice + "<1>", "+" + firstSlice + "<2>"},
+		"matroska 1 mpegts 2 3 4": {sps + firstSlice + "<1>", firstSlice + "<2>", "+" + firstSlice + "<3>", firstSlice + "<4>"},
+		"mpegts 1 2 3":            {sps + firstSlice + "<1>", "+" + firstSlice + "<2>", firstSlice + "<3>"},
+		"matroska 1 mpegts 2 3":   {sps + firstSlice + "<1>", "<2>" + firstSlice, firstSlice + "<3>"},
 	} {
 		var all []*kept
 		err := Splitter{Live: true, Open: func(track Track) (io.WriteCloser, error) {

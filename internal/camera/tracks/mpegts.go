@@ -186,7 +186,7 @@ func (t *transport) passed() (pids []uint16) {
 	return pids
 }
 
-// gathered takes a picture from the assembler. If a muxer proves not to begin a PES with stamps at each, it is left to ffmpeg to find them.
+// gathered takes a picture from the assembler.
 func (t *transport) gathered(c Coded, coded []byte, lost bool) error {
 	if t.Coded != nil {
 		if !lost {
@@ -197,10 +197,16 @@ func (t *transport) gathered(c Coded, coded []byte, lost bool) error {
 	if t.whole == nil {
 		return nil
 	}
-	held := t.held
-	if t.held = t.held[:0]; lost || isOnePicture(t.watch.codec, coded) {
-		return t.packet(Picture, Packet{Track: t.whole, Stamp: c.PTS, Bytes: coded})
+	if !lost && !isOnePicture(t.watch.codec, coded) {
+		return t.leaveToDecoder()
 	}
+	t.held = t.held[:0]
+	return t.packet(Picture, Packet{Track: t.whole, Stamp: c.PTS, Bytes: coded})
+}
+
+// leaveToDecoder has ffmpeg find the pictures from here on, since the muxer does not begin a PES with stamps at each.
+func (t *transport) leaveToDecoder() error {
+	held := t.held
 	t.whole, t.held = nil, nil
 	err := t.follow(Picture, stream{}, t.playing[Picture])
 	for ; len(held) > 0 && err == nil; held = held[packetBytes:] {
@@ -229,6 +235,9 @@ func (t *transport) route(p packet) error {
 	if kind == Picture && t.whole != nil {
 		if len(t.held) < 2*maxPictureBytes {
 			t.held = append(t.held, p...)
+		}
+		if p.startsUnit() && !p.hasStamps() && t.tracks[Picture] == nil { // there may never be any
+			return t.leaveToDecoder()
 		}
 		return nil
 	}
