@@ -232,8 +232,12 @@ func (w *worker) tick() (slots []endedSlot) {
 		}
 	}
 	w.hearOfParts(w.now())
-	ticks := w.core.Begin(w.now())
+	now := w.now()
+	ticks := w.core.Begin(now)
 	for _, c := range w.core.Links() {
+		if !c.Due(now) {
+			continue
+		}
 		l, began := w.links[c.ID], w.now()
 		for _, slot := range w.serve(l, c, ticks) {
 			slots, l.writes = append(slots, endedSlot{slot, l, l.writes}), 0

@@ -91,10 +91,7 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 	told, missed := l.cameras, l.missesOrigin
 	l.cameras, l.missesOrigin = &proto.Cameras{Takes: l.Store.Cameras()}, l.missesAnOrigin(now)
-	for i, camera := range l.cameras.Takes {
-		feed := l.Store.Feed(camera.Feed)
-		l.cameras.Takes[i].KeyAt = (feed.FilmedAt(0) + feed.DelayOr(l.settings.LiveDelay)) % plan.SegmentTime
-	}
+	l.dated = nil
 	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
 	_, deaf := l.Store.MissesOrigins()
 	if l.admission.ReviewPasses(now, admission.Partition{MissesOrigin: l.missesOrigin, Deaf: deaf, Stopped: l.cameras.CutOff != nil, Unknown: (missed || l.missesOrigin) && l.reviewUnknown()}) {
@@ -117,9 +114,21 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 }
 
+// datedCameras is the list of the last review, with the times of the key frames. Most reviews tell it to nobody.
+func (l *Link) datedCameras() []proto.Camera {
+	if l.dated == nil {
+		l.dated = slices.Clone(l.cameras.Takes)
+		for i, camera := range l.dated {
+			feed := l.Store.Feed(camera.Feed)
+			l.dated[i].KeyAt = (feed.FilmedAt(0) + feed.DelayOr(l.settings.LiveDelay)) % plan.SegmentTime
+		}
+	}
+	return l.dated
+}
+
 func (p *Path) tellCameras(now time.Duration) {
 	if l := p.link; l.cameras != nil && p.sched.IsPhone() {
-		m := &proto.Cameras{Takes: l.cameras.Takes, CutOff: p.cutOff(now), ZeroAt: (p.clock.OnPeer(now) - now) % plan.SegmentTime}
+		m := &proto.Cameras{Takes: l.datedCameras(), CutOff: p.cutOff(now), ZeroAt: (p.clock.OnPeer(now) - now) % plan.SegmentTime}
 		p.told.cutOff, p.told.unknown = m.CutOff != nil, p.viewer.unknown
 		p.say(now, m)
 	}

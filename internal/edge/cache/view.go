@@ -32,6 +32,7 @@ type view struct {
 	weights              memo[media.Ref, float64]      // at rung 0
 	missing              memo[media.Ref, media.Tracks] // likewise
 	parts                memo[media.Ref, held]
+	cameras              []proto.Camera // nil until they are asked for
 	now, renewAt         time.Duration
 }
 
@@ -75,7 +76,7 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 		v.known.renew(now, func(id media.ID, _ bool) bool { return stale(id) })
 	}
 	if all {
-		v.renewAt = now + renewEvery
+		v.renewAt, v.cameras = now+renewEvery, nil
 		v.weights.renew(now, nil)
 		v.missing.renew(now, nil)
 		v.parts.renew(now, nil)
@@ -93,6 +94,13 @@ func (v *view) Statement(name media.ID) []byte { return v.statements.get(v, name
 func (v *view) Dissent(id media.ID) []byte     { return v.dissents.get(v, id) }
 func (v *view) After(id media.ID) []byte       { return v.afters.get(v, id) }
 func (v *view) Knows(id media.ID) bool         { return v.known.get(v, id) }
+
+func (v *view) Cameras() []proto.Camera {
+	if v.cameras == nil {
+		v.cameras = v.Cache.Cameras()
+	}
+	return v.cameras
+}
 
 func (v *view) Weight(id media.ID, seq int) float64 { return v.weights.get(v, id.Ref(seq, 0)) }
 

@@ -93,7 +93,10 @@ func (s *Scheduler) Lacking(inHand time.Duration) float64 {
 
 // Grown says that the store has another part of a segment.
 func (s *Scheduler) Grown(now time.Duration, ref media.Ref) {
-	paths := s.awaiting[ref]
+	paths, awaited := s.awaiting[ref]
+	if !awaited {
+		return
+	}
 	delete(s.awaiting, ref)
 	for _, p := range paths {
 		p.awaits, p.Subscription.lackingSince = media.Ref{}, 0
