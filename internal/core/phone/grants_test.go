@@ -220,13 +220,35 @@ func TestAFanWhoHasWaitedStartsWhereATapWould(t *testing.T) {
 	}
 }
 
+// A calm phone leaves out every other one, unless it is near the camera.
 func TestReportsGoThroughTheLinksInTurnAndEndWithTheViewing(t *testing.T) {
+	t.Parallel()
+	reportsInTurn(t, time.Second, 55, 75)
+	reportsInTurn(t, liveDelay, 28, 38)
+}
+
+func TestAPhoneWithADeadPathReportsInEverySlot(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, live(1, 0, 0))
 	h.tap("main")
+	h.run(10 * time.Second)
+	h.links[2].dead = true
+	before := h.links[0].reports + h.links[1].reports
+	if h.run(30 * time.Second); h.links[0].reports+h.links[1].reports < before+55 {
+		t.Errorf("in 60 slots it sent %d", h.links[0].reports+h.links[1].reports-before)
+	}
+}
+
+func reportsInTurn(t *testing.T, delay time.Duration, least, most int) {
+	h := newHall(t, 3, live(1, 0, 0))
+	h.liveDelay = delay
+	for _, n := range h.links {
+		n.core.Set(h.settings())
+	}
+	h.tap("main")
 	h.run(30 * time.Second)
 	all := h.links[0].reports + h.links[1].reports + h.links[2].reports
-	if all < 55 || all > 75 || slices.ContainsFunc(h.links, func(n *node) bool { return n.reports < all/6 }) {
+	if all < least || all > most || slices.ContainsFunc(h.links, func(n *node) bool { return n.reports < all/6 }) {
 		t.Errorf("in 60 slots the links were sent %d, %d and %d reports", h.links[0].reports, h.links[1].reports, h.links[2].reports)
 	}
 	h.tap("")

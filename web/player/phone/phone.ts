@@ -134,6 +134,7 @@ export class Phone {
   }
 
   move(now: Duration, reach: Reach[]): void {
+    this.reporter.calm = 0;
     this.paths.move(reach);
     this.chooser.disturb(now);
   }
@@ -383,6 +384,7 @@ export class Phone {
   private send(c: Clock): void {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
+    if (!this.follows) reporter.note(c.now, paths, v, this.chooser.usable(v));
     const carrier = this.follows ? undefined : reporter.carrier(c, paths, wants, v.plannedSpeed);
     const [{ programme }, progress] = [this, v.progress(c.now)];
     programme.renew(c, progress);

@@ -1,5 +1,16 @@
 // Reports to the controller, through each link in turn, as in report.go.
-import { MAX_PATHS, Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT, Speed } from "../generated";
+import {
+  Grade,
+  MAX_PATHS,
+  MOST_QUIET,
+  NEEDED_WITHIN,
+  Phase,
+  REPORT_WITHIN,
+  RESTING_REPORT,
+  type Report,
+  SLOT,
+  Speed,
+} from "../generated";
 import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
 import type { Clock } from "./clock";
@@ -17,6 +28,9 @@ export class Reporter {
   private speed = Speed.FullSpeed;
   private admitted = false;
   private seated = 0;
+  private held: Rung = 0;
+  private top: Rung = 0;
+  calm = 0;
 
   constructor(
     private readonly ticket: string,
@@ -28,11 +42,18 @@ export class Reporter {
     this.inPlan = this.turn > 0;
   }
 
+  /** Finds whether the phone is still calm. */
+  note(now: Duration, paths: Paths, v: Viewing, top: Rung): void {
+    const news = !this.admitted || this.top !== top || this.held !== paths.granted(now).grant.rung;
+    const near = paths.liveDelay() <= NEEDED_WITHIN || v.inHand(now) < MOST_QUIET;
+    if (news || near || paths.all.some((a) => a.grade !== Grade.Good)) this.calm = 0;
+  }
+
   /** The path that is to take a report now, if any. */
   carrier(c: Clock, paths: Paths, wants: boolean, speed: Speed): Path | undefined {
     if (!wants && !this.inPlan) return undefined;
     const [{ all, best }, resting] = [paths, paths.resting()];
-    const within = resting || paths.sole(c.now) ? RESTING_REPORT : REPORT_WITHIN;
+    const within = this.calm > 1 || resting || paths.sole(c.now) ? RESTING_REPORT : REPORT_WITHIN;
     const inTurn = all
       .map((_, i) => all[(this.turn + 1 + i) % all.length])
       .filter((a) => a.connected && (a.rests || (!resting && a.grade <= best)));
@@ -40,7 +61,11 @@ export class Reporter {
     const writing = inTurn.find((a) => a.subscribes && (speed !== this.speed || c.now >= ridesFrom));
     return (
       writing ??
-      (wants !== this.inPlan || speed !== this.speed || c.reached(this.sentAt + within) ? inTurn[0] : undefined)
+      (wants !== this.inPlan ||
+      speed !== this.speed ||
+      (c.reached(this.sentAt + REPORT_WITHIN) && c.reached(this.sentAt + within))
+        ? inTurn[0]
+        : undefined)
     );
   }
 
@@ -58,6 +83,7 @@ export class Reporter {
       paths: paths.describe(),
     };
     [this.sentAt, this.turn, this.inPlan, this.speed, this.told] = [c.now, this.turn + 1, wants, report.speed, waited];
+    [this.held, this.top, this.calm] = [grant.rung, top, this.calm + 1];
     c.reached(c.now + REPORT_WITHIN);
     return { type: "report", stamp: c.now, report: sealed(report, this.ticket, this.zeroMs + div(c.now, MILLISECOND)) };
   }
