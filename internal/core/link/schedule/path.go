@@ -33,8 +33,10 @@ type Path struct {
 	// Told is the silence that its phone was last told to expect, and ToldOverloaded whether that is for want of processor time.
 	Told           proto.Silence
 	ToldOverloaded bool
-	Rate           estimate.Path
-	Subscription   Subscription
+	// Stale says that it is to be written to within proto.MostQuiet nonetheless.
+	Stale        bool
+	Rate         estimate.Path
+	Subscription Subscription
 
 	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
 	// that the store is fetching for it, or blocked says that no fetch could be begun.
@@ -50,8 +52,7 @@ type Path struct {
 	wroteAt time.Duration
 	// owedAt is when the first part that it is owed plays, and neededAt the earliest of those since wroteAt.
 	owedAt, neededAt time.Duration
-	beat             int  // its place on the wheel, or 0
-	stale            bool // as of its last review
+	beat             int // its place on the wheel, or 0
 }
 
 // IsPhone tells whether it has no Client.

@@ -73,10 +73,8 @@ func (s *Scheduler) NextReview() time.Duration {
 	return ReviewEvery
 }
 
-// Review tries a path again that no event would bring into the queue, and tells whether it must be written to now. stale says that its
-// phone has something to hear, though not at once.
-func (s *Scheduler) Review(now time.Duration, p *Path, stale bool) (silent bool) {
-	p.stale = stale
+// Review tries a path again that no event would bring into the queue, and tells whether it must be written to now.
+func (s *Scheduler) Review(now time.Duration, p *Path) (silent bool) {
 	until := s.silentUntil(p)
 	if silent = now > until; p.blocked || p.gatheredUntil != 0 && now >= p.gatheredUntil || silent && !p.Queued() { // the store may have dropped the segment that it awaits
 		s.Requeue(now, p)
@@ -84,7 +82,6 @@ func (s *Scheduler) Review(now time.Duration, p *Path, stale bool) (silent bool)
 	if !silent && now+ReviewEvery > until {
 		s.promote(now, p)
 	}
-	s.Wake(p, now+proto.MostQuiet)
 	if !silent {
 		s.Watch(p)
 	}
@@ -120,7 +117,7 @@ func (s *Scheduler) silentUntil(p *Path) time.Duration {
 		return p.RestsUntil()
 	case s.Sparing(p) && !p.blocked:
 		by -= g.Lateness()
-	case p.stale || p.blocked:
+	case p.Stale || p.blocked || p.ToldOverloaded:
 		by = p.wroteAt + proto.MostQuiet
 		fallthrough
 	default:

@@ -148,7 +148,7 @@ func (s *Scheduler) Write(now time.Duration, p *Path, m proto.Message) int {
 	f.MessageBytes += proto.Size(m)
 	before := f.Bytes
 	f.Messages, f.Bytes = append(f.Messages, m), onWire(f.MessageBytes)
-	f.Restart, p.wroteAt, p.neededAt, p.stale = p.Rate.Wrote(now, f.Bytes-before) || f.Restart, now, p.owedAt, false
+	f.Restart, p.wroteAt, p.neededAt = p.Rate.Wrote(now, f.Bytes-before) || f.Restart, now, p.owedAt
 	return pathrate.Cost(f.Bytes) - pathrate.Cost(before)
 }
 
