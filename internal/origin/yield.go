@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -27,4 +28,18 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 	if o.short() {
 		sleep.For(ctx, min(restShare*time.Since(began), mostRest))
 	}
+}
+
+// pollRest is how long a poll waits at an origin that has no time for its cameras. Other nodes poll it some 25 times a second, which
+// is as much work as the lowest rungs of six cameras. Each asks again only once it is answered, so they then do a fifth as often.
+const pollRest = 750 * time.Millisecond
+
+// afterVideo holds up those calls that ask for something and bring nothing.
+func (o *origin) afterVideo(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if 0 <= r.ContentLength && r.ContentLength <= int64(len("null")) && o.node.Strained() && o.short() {
+			sleep.For(r.Context(), pollRest)
+		}
+		h.ServeHTTP(w, r)
+	})
 }

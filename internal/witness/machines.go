@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
@@ -36,6 +37,24 @@ func machineOf(r *http.Request) string {
 	if called == nil || called.IP.IsLoopback() {
 		return ""
 	}
+	identity.Lock()
+	defer identity.Unlock()
+	if identity.text == "" || time.Since(identity.readAt) > identityTime {
+		identity.text, identity.readAt = readIdentity(), time.Now()
+	}
+	return identity.text
+}
+
+// identityTime is for how long the identity is kept. To read the addresses takes longer than all the rest of a call.
+const identityTime = 5 * time.Second
+
+var identity struct {
+	sync.Mutex
+	text   string
+	readAt time.Time
+}
+
+func readIdentity() string {
 	interfaces, err := net.InterfaceAddrs()
 	if err != nil || bootID() == "" {
 		return ""

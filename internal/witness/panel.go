@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/net/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -135,10 +136,10 @@ func (p *Panel) current() (remotes []*remote) {
 	defer p.mu.Unlock()
 	for _, w := range v.Witnesses() {
 		if p.remotes[w] == nil {
-			transport := &http.Transport{
+			transport := backhaul.NewPatient(&http.Transport{
 				TLSClientConfig: p.node.Keys.ClientTLS(roleOf(v, w.Node)), DialContext: p.dialer(w),
-				TLSHandshakeTimeout: askTime, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
-			}
+				MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
+			})
 			p.remotes[w] = &remote{Witness: w, http: &http.Client{Transport: transport, Timeout: askTime}, checks: rate.NewLimiter(checksPerSecond, checksAtOnce)}
 		}
 		remotes = append(remotes, p.remotes[w])

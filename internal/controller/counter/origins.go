@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -38,7 +39,7 @@ type origins struct {
 }
 
 func newOrigins(n *node.Node) origins {
-	transport := &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: fetchTime, DialContext: (&net.Dialer{Timeout: askTime}).DialContext}
+	transport := backhaul.NewPatient(&http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Origin), DialContext: (&net.Dialer{Timeout: askTime}).DialContext})
 	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}, retitled: map[string]media.Instant{}}
 }
 

@@ -22,6 +22,8 @@ const (
 	usualTime = 5 * Step
 	// mostTrail is how long a live rung may trail the base. A part may wait for one call, and then go in the next.
 	mostTrail = 2 * Step
+	// tiredSilence is for how long an origin that is tired may take no part, and yet be working on the calls that go before one.
+	tiredSilence = 10 * time.Second
 	// floorTime is for how long the quickest answer stands for the route's round trip.
 	floorTime = time.Minute
 	// The backlog's rate is multiplied by these at each step. With fillLeap, while there is next to no delay, it regains a whole ladder's
@@ -162,7 +164,7 @@ func (p *pace) step(now time.Time, trail time.Duration) bool {
 	heard := p.heard(now)
 	if p.quickest.now != noSample {
 		p.delay = p.beyondRoundTrip(p.quickest.value())
-	} else if !heard && len(p.asked) == 0 { // the camera has stopped, or the origin has. No rung would help either by giving way.
+	} else if !heard && len(p.asked) == 0 && (!p.gathers || now.Sub(p.heardAt) > tiredSilence) { // the camera has stopped, or the origin has. No rung would help either by giving way.
 		p.delay, p.usual, p.last = 0, 0, 0
 	}
 	p.steppedAt = now
