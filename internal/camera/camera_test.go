@@ -253,6 +253,9 @@ func TestAFeedWithAShortDelayHasShortPartsForPhonesAndCuts(t *testing.T) {
 			replay, err := h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 4})
 			rig.Must(t, err)
 			h.wantPlays("goal", 2, 0)
+			if parts := h.link.Listing("goal").Cadence.Parts(); parts != media.Parts {
+				t.Errorf("a segment of its replay has %d parts", parts)
+			}
 			_, err = h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "save", Feed: "main", From: replay.From + 500, To: replay.From + 900})
 			rig.Must(t, err)
 			h.wantPlays("save", 1, 1)

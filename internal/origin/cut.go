@@ -266,7 +266,7 @@ func (o *origin) splicesOf(spans []ingest.Span, overrideBlackout bool) ([]catalo
 func (o *origin) angleOf(name string, settled ingest.Cut, footage catalog.Splice, lead media.ID) (angle, error) {
 	camera := footage[0].From
 	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, ingest.Feed{Title: settled.Title, Length: footage.Length(), Dates: footage.Dates(), Unapproved: settled.Draft})
-	if d.Cadence, d.Renditions = camera.Cadence, camera.Renditions; err == nil {
+	if d.Cadence, d.Renditions = footage.Cadence(), camera.Renditions; err == nil {
 		err = o.signRenditions(&d)
 	}
 	d.Doubts = footage.Doubts()
@@ -288,23 +288,23 @@ func picture(a angle) []byte {
 	return jpeg
 }
 
-// cutSeq moves one seq of a camera to its time in the replay, and publishes it. It ends after so many parts.
+// cutSeq moves one seq of a camera to its time in the replay, and publishes it. It ends after so many of the camera's parts.
 func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, parts int) error {
 	tracks, err := eachTrack(len(source), media.Announce(source).Reaching(1), func(t media.Track) (*media.Segment, error) {
 		header, err := cmaf.HeaderOf(a, t)
 		videos := make([][]byte, a.Cadence.Parts())
-		for i, part := range source[t].Parts {
-			switch {
-			case err != nil || i >= parts:
-			case header == nil:
-				videos[i] = part.Video
-			default:
-				if videos[i] = part.Video; seq == 0 && i == 0 {
-					videos[i], _, err = header.TrimStart(part.Video, part.Ref.Seq)
-				}
-				if err == nil {
-					videos[i], err = header.Move(videos[i], seq-part.Ref.Seq)
-				}
+		for i, part := range source[t].Parts[:min(parts, len(source[t].Parts))] {
+			video := part.Video
+			if err == nil && header != nil && seq == 0 && i == 0 {
+				video, _, err = header.TrimStart(video, part.Ref.Seq)
+			}
+			if err == nil && header != nil {
+				video, err = header.Move(video, seq-part.Ref.Seq)
+			}
+			if joined := &videos[part.Cadence.IndexIn(a.Cadence, i)]; *joined == nil {
+				*joined = video
+			} else {
+				*joined = slices.Concat(*joined, video)
 			}
 		}
 		return o.sign(a, seq, t, nil, videos), err

@@ -60,6 +60,11 @@ type Footage struct {
 	Shortfall time.Duration
 }
 
+// parts is how many of one of its seqs' parts a replay takes.
+func (f Footage) parts(seq int) int {
+	return min(int(f.End-media.PositionOf(seq, 0)), media.Parts) * f.From.Cadence.PerPosition()
+}
+
 // Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
 // another cut is another take. lead is zero unless the replay is to be one of another's angles.
 func (f Footage) Take(lead media.ID) media.Take {
@@ -115,7 +120,7 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 // Tracks gives those tracks of one seq of some footage that have all which a replay takes of it, and how many parts that is. It tells whether
 // the take has others, which may be on their way. The window is looked at again, since they may have come meanwhile.
 func (c *Catalog) Tracks(f Footage, seq int) (tracks []*media.Segment, parts int, more bool) {
-	tracks, parts = slices.Clone(f.Seqs[seq]), min(int(f.End-media.PositionOf(seq, 0)), media.Parts)*f.From.Cadence.PerPosition()
+	tracks, parts = slices.Clone(f.Seqs[seq]), f.parts(seq)
 	var now []*media.Segment
 	if t := c.find(f.From.ID()); t != nil && isKept(t) {
 		_, now = t.here(f.First + seq)

@@ -56,6 +56,26 @@ func (s Splice) End() media.Position {
 // Shortfall is as in a media.Shot.
 func (s Splice) Shortfall() time.Duration { return s[len(s)-1].Shortfall }
 
+// Cadence is the replay's. Short parts gain a replay nothing, and each costs every fan a message and two signatures, so they are joined.
+// They are not if that would leave a part half empty before the end, which players take for a stall, or one of a side track too long.
+func (s Splice) Cadence() media.Cadence {
+	own := s[0].From.Cadence
+	for seq := range s.Length() {
+		run, i := s.Source(seq)
+		if seq < s.Length()-1 && run.Seqs[i][0].Filled()%own.PerPosition() > 0 {
+			return own
+		}
+		for t := range run.From.Sides().All() {
+			parts := run.Seqs[i][t].Parts
+			parts = parts[:min(len(parts), run.parts(i))]
+			if slices.ContainsFunc(parts, func(p *media.Part) bool { return p.Bytes*own.PerPosition() > media.MaxSideBytes }) {
+				return own
+			}
+		}
+	}
+	return media.Usual
+}
+
 // Source finds one of the replay's seqs: its run, and its index in that.
 func (s Splice) Source(seq int) (Footage, int) {
 	for seq >= len(s[0].Seqs) {
