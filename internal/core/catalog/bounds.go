@@ -12,8 +12,10 @@ import (
 const (
 	// leastWindow is the seqs that a fan may start at, and those that one who is late still needs.
 	leastWindow = 4
-	// idleTime is how long a saved seq stays in memory unasked for.
-	idleTime = 30 * time.Second
+	// idleTime is how long a saved seq stays in memory unasked for. Its rungs above keptRung, which are nine tenths of it, stay only for
+	// topIdleTime. Most of a cut's angles are never asked for at those.
+	idleTime, topIdleTime = 30 * time.Second, 5 * time.Second
+	keptRung              = 1
 	// leavingTime is how long the seqs that leave a window together are all kept for a cut. The second of two origins is asked for it
 	// within a fraction of that.
 	leavingTime = time.Second
@@ -69,6 +71,11 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.fitLeaving(now, live, c.fitWindows(now, live))
 	c.lacks()
 	c.findBroken()
+	for _, s := range c.hot {
+		if s.state == saved && now.Sub(s.used) > topIdleTime {
+			clear(s.tracks[min(keptRung+1, len(s.tracks)):min(int(media.FirstSound), len(s.tracks))])
+		}
+	}
 	c.cool(now.Add(-idleTime))
 	if !now.Before(c.expireAt) { // it looks at every seq of every replay
 		c.expireAt = now.Add(time.Second)
