@@ -40,6 +40,7 @@ type list struct {
 	asked       bool          // some viewer has, since the last tick
 	unsettled   bool          // some place is, as of the last review
 	refuses     bool          // somebody, likewise
+	sure        bool          // all who have places use no other link, and fit but for the reserve, likewise
 	behindUntil time.Duration // a segment after a viewer with a place last ran dry
 	oustsAt     time.Duration // the earliest that more viewers with other links may lose their places
 	// awaitedKbps is as of the last review, and so is takeoverKbps, which is the same if the edge has plans.
@@ -70,8 +71,12 @@ func (a *Admission) IsShort(now time.Duration) bool {
 
 // SeniorsFirst is the deadline under which pieces go in order of Compare, if the link IsShort. So it is the last in the list who pay
 // for a burst. It is doubled while some place is not settled, since links that take in a rush each guess that the others will serve it too.
+// It is halved while the link has nothing to guess and its places fit, or the juniors would run dry only to fill the seniors' buffers.
 func (a *Admission) SeniorsFirst() time.Duration {
-	if a.list.unsettled {
+	switch {
+	case a.list.sure:
+		return seniorsWithin / 2
+	case a.list.unsettled:
 		return 2 * seniorsWithin
 	}
 	return seniorsWithin
@@ -135,7 +140,7 @@ func ranked(all []Viewer) []Viewer {
 func (a *Admission) givePlaces(now time.Duration, watchers []Viewer) {
 	whole, free := a.rooms()
 	awaited := a.list.awaitedKbps
-	a.list.refuses = false
+	a.list.refuses, a.list.sure = false, true
 	spared := 0 // so many of the first holders
 	for _, v := range watchers {
 		if v.Seated().holds() {
@@ -185,6 +190,7 @@ func (a *Admission) givePlaces(now time.Duration, watchers []Viewer) {
 		default:
 			s.refused = true
 		}
+		a.list.sure = a.list.sure && (!s.holds() || s.links == 1 && left.has(-reserve, whole))
 		if a.list.refuses = a.list.refuses || s.refused; s.refused != refused {
 			a.Entitle(now, v)
 		}
