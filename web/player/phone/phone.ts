@@ -188,6 +188,7 @@ export class Phone {
   receive(now: Duration, route: Route, m: FromLink): void {
     const v = this.viewing;
     if (m.type === "welcome") {
+      v.askedAt = Math.max(v.askedAt, now);
       this.reporter.welcomed();
       this.tallier.welcomed(now);
     }

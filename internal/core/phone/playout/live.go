@@ -19,8 +19,9 @@ import (
 // journal/on-schedule.md has the alternatives.
 
 const (
-	// landWithin is how long a tap waits for the parts that it is not to show, from the first answer on.
-	landWithin = 55 * time.Millisecond
+	// A tap waits for the parts that it is not to show for landWithin from the first answer. That must not lengthen the slowest starts, so it
+	// also ends leastPatience after it asked, and a little later the more the delay matters: by morePatience at 1 s, and twice that at 0.5 s.
+	landWithin, leastPatience, morePatience = 55 * time.Millisecond, 50 * time.Millisecond, 65 * time.Millisecond
 	// A second landing comes within landAgainWithin, and only for what would take seconds to catch up. Until then the player has only playerLead.
 	landAgainWithin, leastJump, playerLead = time.Second, 250 * time.Millisecond, 100 * time.Millisecond
 	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
@@ -56,7 +57,7 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 		return false
 	}
 	if h.landsBy == 0 {
-		h.landsBy = max(c.Now, h.Due) + landWithin
+		h.landsBy = min(max(c.Now, h.Due)+landWithin, h.AskedAt+leastPatience+morePatience*1000/max(a.Delay/time.Millisecond, 1))
 	}
 	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
 	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())

@@ -6,6 +6,8 @@ import {
   LAND_WITHIN,
   LEAST_LIVE_DELAY,
   LEAST_PACE,
+  LEAST_PATIENCE,
+  MORE_PATIENCE,
   MOST_GATHERED,
   MOST_PACE,
   MOST_UNEARNED,
@@ -16,7 +18,7 @@ import {
   type Speed,
 } from "../../generated";
 import { type Position, indexOf, partTimeOf, partsOf, positionOf, seqOf } from "../../media";
-import { type Duration, div, stretch } from "../../plan";
+import { type Duration, MILLISECOND, div, stretch } from "../../plan";
 import type { Clock } from "../clock";
 import { type Dates, type Feed, NO_FEED, filmedAt } from "../feed";
 import type { Aim } from "./aim";
@@ -27,6 +29,7 @@ export class Playhead {
   cued = false;
   rescued = false;
   private landsBy: Duration = 0;
+  askedAt: Duration;
   private allowedAt: Duration;
   private inStepAt: Duration;
   next: Position = 0;
@@ -42,7 +45,7 @@ export class Playhead {
     readonly speed: Speed,
   ) {
     this.partTime = stretch(speed, this.usualTime);
-    this.allowedAt = this.inStepAt = due;
+    this.askedAt = this.allowedAt = this.inStepAt = due;
   }
 
   get perSegment(): number {
@@ -127,7 +130,7 @@ export class Playhead {
     this.lead = 0;
     if (!this.scheduled) return false;
     const from = Math.max(c.now, this.due);
-    this.landsBy ||= from + LAND_WITHIN;
+    this.landsBy ||= Math.min(from + LAND_WITHIN, this.askedAt + LEAST_PATIENCE + div(MORE_PATIENCE * 1000, Math.max(div(a.delay, MILLISECOND), 1)));
     const late = from - d.filmed - a.at(c.now);
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
     if (this.started && (a.delay >= LEAST_LIVE_DELAY || late < LEAST_JUMP)) return false;
