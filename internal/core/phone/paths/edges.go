@@ -345,11 +345,7 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	case a.stranded(): // it has had no video for as long as its edge took to find that out
 		return a.spread(redialPause), true
 	}
-	pause := unhurried
-	if a.Status.Slack < a.Status.LiveDelay/2 { // all the link's phones may look at once, and its buffers must refill between their handshakes
-		pause *= 4
-	}
-	return a.spread(pause), a.missesPlans() && (slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
+	return a.spread(unhurried), a.missesPlans() && (slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
 }
 
 // looks tells whether a path is to look for plans while no path hears any. One is enough. If two edges have lost them, there is most likely an

@@ -15,7 +15,7 @@ import {
   UNHURRIED,
   WARY_FOR,
 } from "../../generated";
-import { type Duration, type EdgeID, div } from "../../plan";
+import type { Duration, EdgeID } from "../../plan";
 import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
@@ -146,8 +146,7 @@ export class Steerer {
       (!paths.all.some((other) => other.edge !== a.edge && missesPlans(other)) ||
         !a.placement ||
         c.reached(a.placement.born + 2 * GRANT_LIFE));
-    const pause = a.status.slack < div(a.status.liveDelay, 2) ? 4 * UNHURRIED : UNHURRIED;
-    return missesPlans(a) && (paths.all.some(hearsPlans) || looks()) ? a.dialer.spread(pause) : undefined;
+    return missesPlans(a) && (paths.all.some(hearsPlans) || looks()) ? a.dialer.spread(UNHURRIED) : undefined;
   }
 
   private dialStandby(a: Path, failing: boolean, delay: Duration): void {
