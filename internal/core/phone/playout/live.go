@@ -101,7 +101,7 @@ func (h *Playhead) Steer(now time.Duration, a *Aim, d Dates, inHand time.Duratio
 	quarters := time.Duration(2)
 	if hasRoom && (h.stuck(plays) || behind < part && rung > 0) {
 		quarters = 1
-	} else if rung == 0 && !h.stuck(plays) {
+	} else if rung == 0 {
 		quarters = 3
 	}
 	if inHand < aim*quarters/4 {

@@ -130,7 +130,10 @@ export class Playhead {
     this.lead = 0;
     if (!this.scheduled) return false;
     const from = Math.max(c.now, this.due);
-    this.landsBy ||= Math.min(from + LAND_WITHIN, this.askedAt + LEAST_PATIENCE + div(MORE_PATIENCE * 1000, Math.max(div(a.delay, MILLISECOND), 1)));
+    this.landsBy ||= Math.min(
+      from + LAND_WITHIN,
+      this.askedAt + LEAST_PATIENCE + div(MORE_PATIENCE * 1000, Math.max(div(a.delay, MILLISECOND), 1)),
+    );
     const late = from - d.filmed - a.at(c.now);
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
     if (this.started && (a.delay >= LEAST_LIVE_DELAY || late < LEAST_JUMP)) return false;
@@ -156,7 +159,7 @@ export class Playhead {
     let ahead = steers ? Math.max(0, d.due - IN_STEP - plays) : 0;
     if (behind + aim <= a.furthest()) this.allowedAt = plays;
     const makesDo = hasRoom && (this.stuck(plays) || (behind < part && rung > 0));
-    if (inHand < div(aim * (makesDo ? 1 : rung === 0 && !this.stuck(plays) ? 3 : 2), 4)) behind = 0;
+    if (inHand < div(aim * (makesDo ? 1 : rung === 0 ? 3 : 2), 4)) behind = 0;
     if (ahead === 0) this.inStepAt = plays;
     else if (plays < this.inStepAt + NEAR_FOR) ahead = 0;
     const wanted = part + div(ahead - behind, this.perSegment - this.nextIndex);
