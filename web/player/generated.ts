@@ -171,7 +171,7 @@ export const IN_STEP = 40000000;
 export const LEAST_PACE = 91;
 export const MOST_PACE = 110;
 export const NEAR_FOR = 2000000000;
-export const STUCK_FOR = 8000000000;
+export const STUCK_FOR = 6000000000;
 export const MOST_UNEARNED = 400000000;
 export const MOST_GATHERED = 800000000;
 

@@ -31,7 +31,7 @@ const (
 	// nearFor is how long a viewing is ahead before it slows down. An edge dates a camera afresh in that time, so one late part is no reason.
 	nearFor = plan.SegmentTime
 	// stuckFor is how long a viewing may be further back than any stall allows. Links recover from a goal in less.
-	stuckFor = 4 * plan.SegmentTime
+	stuckFor = 3 * plan.SegmentTime
 	// mostUnearned is how much of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
 	mostUnearned = 400 * time.Millisecond
 	// mostGathered is the most that a viewing waits to have in hand. Between two parts, that leaves it a part over plan.LowBufferMs.
