@@ -80,8 +80,12 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		s := hello.Conn.(*socket)
+		if s.abandoned() {
+			return nil, net.ErrClosed
+		}
 		own := config.Clone()
-		own.KeyLogWriter = &hello.Conn.(*socket).transcript
+		own.KeyLogWriter = &s.transcript
 		return own, nil
 	}
 	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); ctx.Err() == nil {

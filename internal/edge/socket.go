@@ -174,6 +174,12 @@ func (s *socket) poll() (r pathrate.Reading, err error) {
 	return r, err
 }
 
+// abandoned tells whether the caller has hung up. In a storm, handshakes with phones that have tired of waiting would keep the next waiting as long.
+func (s *socket) abandoned() bool {
+	var info unix.TCPInfo
+	return s.Use(func(fd rawsock.FD) error { return fd.Info(&info) }) != nil || info.State != unix.BPF_TCP_ESTABLISHED
+}
+
 // sentAll tells whether nothing is waiting for the wire.
 func (s *socket) sentAll() bool {
 	if s.promised.Load() > 0 {
