@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
@@ -41,7 +40,7 @@ func (l *Link) endSilencedDownloads(now time.Duration) {
 	if !l.admission.Silenced(now) {
 		return
 	}
-	for _, p := range slices.Clone(l.scheduler.Queue()) {
+	for _, p := range l.scheduler.Queue() {
 		if !p.IsPhone() {
 			l.Closed(pathOf(p))
 		}

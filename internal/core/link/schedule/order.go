@@ -26,7 +26,7 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 		}
 	}
 	var newcomer *Path
-	for _, p := range s.queue {
+	for p := range s.queue.paths {
 		switch v := p.Viewer; {
 		case newcomer != nil && p.next.due > now+proto.RepairTime:
 			return newcomer
@@ -55,7 +55,7 @@ func (s *Scheduler) Entitled(now time.Duration, v *Viewer, urgent bool) bool {
 // seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil.
 func (s *Scheduler) seniorInNeed(now time.Duration) (senior *Path) {
 	within := s.Admission.SeniorsFirst()
-	for _, p := range s.queue {
+	for p := range s.queue.paths {
 		if p.next.due > now+within {
 			break
 		}
@@ -73,7 +73,7 @@ func (s *Scheduler) seniorInNeed(now time.Duration) (senior *Path) {
 //   - paths that wait only for themselves, if the link is roomy. On a full one, they may be behind because they were served late.
 func (s *Scheduler) Slack(now time.Duration, viewers, liars int, roomy bool) (time.Duration, *Viewer) {
 	tappers := pathrate.LeastWitnesses - estimate.Liars(viewers)
-	for _, p := range s.queue {
+	for p := range s.queue.paths {
 		switch {
 		case !p.Oldest || !s.Entitled(now, p.Viewer, p.next.urgent(now)) || p.Rate.Choked() || roomy && p.Rate.HeldByItself():
 		case tappers > 0 && now < p.Subscription.TappedAt+plan.SegmentTime:

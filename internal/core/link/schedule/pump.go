@@ -52,14 +52,14 @@ func (s *Scheduler) send(now time.Duration, p *Path) bool {
 	s.Link.Preface(now, p)
 	piece, playTime := p.Subscription.piece(next.request, next.part, run), next.part.Cadence.PartTime()*time.Duration(run.Len())/media.SlicesPerPart
 	piece.Sides = next.sides
-	bytes := piece.MediaBytes()
+	bytes, size := piece.MediaBytes(), proto.Size(piece)
 	if s.Admission.Spend(&p.Viewer.Seat, bytes, playTime); radio {
 		s.Ledger.SpendAir(p.Rate.SoloKbps().Time(bytes))
 	}
-	s.Estimator.Wire.Video(s.Write(now, p, piece))
+	s.Estimator.Wire.Video(s.Write(now, p, piece, size))
 	usualBytes := float64(bytes) / max(1, s.Link.Store().Weight(next.part.Ref.ID(), next.part.Ref.Seq))
 	// Any piece may take a packet of its own, so one with few bytes of video, or none, costs the wire mostly its headers.
-	headerBytes := pathrate.Cost(onWire(proto.Size(piece) - bytes))
+	headerBytes := pathrate.Cost(onWire(size - bytes))
 	p.Viewer.account.charge(now, s.Ladder[next.request.Rung], playTime, int(usualBytes)+headerBytes, next.urgent(now))
 	s.Requeue(now, p)
 	// A phone sees none of a frame until all of it has come, so one ends with a piece that is about to play, if the processor allows.

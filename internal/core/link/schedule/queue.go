@@ -36,16 +36,32 @@ const urgentWithin = 100 * time.Millisecond
 func (o owed) urgent(now time.Duration) bool { return o.due <= now+urgentWithin }
 
 // queue has the paths whose next piece is at hand, the earliest deadline first, and of equals the first to come.
-type queue []*Path
+type queue []queued
+
+// queued repeats what a search compares, since to read a Path costs a cache miss. early is the deadline less its lead.
+type queued struct {
+	path       *Path
+	due, early time.Duration
+}
 
 func (q *queue) add(p *Path) {
-	*q = slices.Insert(*q, sort.Search(len(*q), func(i int) bool { return (*q)[i].next.due > p.next.due }), p)
+	due := p.next.due
+	*q = slices.Insert(*q, sort.Search(len(*q), func(i int) bool { return (*q)[i].due > due }), queued{p, due, due - p.next.lead})
 }
 
 // remove takes a path out, if it is in.
 func (q *queue) remove(p *Path) {
 	if p.next.part != nil {
-		i := slices.Index(*q, p)
+		i := slices.IndexFunc(*q, func(e queued) bool { return e.path == p })
 		*q, p.next = slices.Delete(*q, i, i+1), owed{}
+	}
+}
+
+// paths yields them in order.
+func (q queue) paths(yield func(*Path) bool) {
+	for _, e := range q {
+		if !yield(e.path) {
+			return
+		}
 	}
 }

@@ -83,8 +83,8 @@ func New(now time.Duration, config Config) *Scheduler {
 	}
 }
 
-// Queue has the paths whose next piece is at hand, the earliest deadline first. The caller must not change it.
-func (s *Scheduler) Queue() []*Path { return s.queue }
+// Queue has the paths whose next piece is at hand, the earliest deadline first.
+func (s *Scheduler) Queue() []*Path { return slices.Collect(s.queue.paths) }
 
 // Lacking is how much of the venue's live delay is missing from some time in hand, between 0 and 1.
 func (s *Scheduler) Lacking(inHand time.Duration) float64 {
@@ -138,14 +138,14 @@ type Frame struct {
 	due time.Duration // of its first piece
 }
 
-// Write adds a message to a path's frame of this tick, and returns what that costs on the wire.
-func (s *Scheduler) Write(now time.Duration, p *Path, m proto.Message) int {
+// Write adds a message of some proto.Size to a path's frame of this tick, and returns what that costs on the wire.
+func (s *Scheduler) Write(now time.Duration, p *Path, m proto.Message, size int) int {
 	if p.frame == 0 {
-		s.frames = append(s.frames, Frame{Path: p, due: p.next.due, Messages: make([]proto.Message, 0, 2)})
+		s.frames = append(s.frames, Frame{Path: p, due: p.next.due, Messages: make([]proto.Message, 0, 4)})
 		p.frame = len(s.frames)
 	}
 	f := &s.frames[p.frame-1]
-	f.MessageBytes += proto.Size(m)
+	f.MessageBytes += size
 	before := f.Bytes
 	f.Messages, f.Bytes = append(f.Messages, m), onWire(f.MessageBytes)
 	f.Restart, p.wroteAt, p.neededAt = p.Rate.Wrote(now, f.Bytes-before) || f.Restart, now, p.owedAt

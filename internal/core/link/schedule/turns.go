@@ -36,7 +36,7 @@ const (
 func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int, intrudes bool) {
 	starved, others := proto.MostBuffer, proto.MostBuffer
 	s.dry = false
-	for _, p := range s.queue {
+	for p := range s.queue.paths {
 		if p.Starting(now) || p.Rate.Astray(now) || !s.Entitled(now, p.Viewer, false) {
 			continue
 		}
@@ -88,8 +88,8 @@ func (s *Scheduler) aheadOf(now time.Duration, first *Path) *Path {
 	if s.Estimator.Radio == nil || first.next.due <= now+mostDoubt {
 		return first
 	}
-	for _, p := range s.queue {
-		if p.next.due-p.next.lead < first.next.due-first.next.lead && p.Rate.HasRoom() && p.Viewer.Seat.Granted(now) && s.Entitled(now, p.Viewer, false) {
+	for _, e := range s.queue {
+		if p := e.path; e.early < first.next.due-first.next.lead && p.Rate.HasRoom() && p.Viewer.Seat.Granted(now) && s.Entitled(now, p.Viewer, false) {
 			first = p
 		}
 	}

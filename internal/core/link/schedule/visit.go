@@ -52,7 +52,7 @@ func (s *Scheduler) goesOn(now time.Duration, p *Path, pieces int) bool {
 	if p.frame == 0 {
 		return false
 	}
-	written, first := s.frames[p.frame-1].Bytes, s.queue[0].next.due
+	written, first := s.frames[p.frame-1].Bytes, s.queue[0].due
 	if s.Estimator.Radio != nil {
 		return first > now+proto.NeededWithin && pieces < p.gatheredParts() && p.Rate.Airtime(written) < wholeWrite && p.next.bytes() <= p.Rate.Left()
 	}
@@ -98,8 +98,8 @@ func (s *Scheduler) atHand(now time.Duration, sub *Subscription) (bytes int) {
 
 // promote has a path on a radio visited next, in place of the status that it would soon need, unless somebody is short of time. On a wire that costs rungs.
 func (s *Scheduler) promote(now time.Duration, p *Path) {
-	if next := p.next; s.Estimator.Radio != nil && p.Queued() && s.queue[0].next.due > now+proto.NeededWithin {
-		next.due = s.queue[0].next.due
+	if next := p.next; s.Estimator.Radio != nil && p.Queued() && s.queue[0].due > now+proto.NeededWithin {
+		next.due = s.queue[0].due
 		s.queue.remove(p)
 		p.next = next
 		s.queue.add(p)
