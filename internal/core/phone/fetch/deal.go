@@ -27,7 +27,6 @@ type Dealer struct {
 	// credit is by how many bytes each path is behind its share. Ten unequal parts follow a split only coarsely, so the
 	// remainder is carried over.
 	credit [paths.MostSlots]int
-	last   int // the slot that took the last slices
 }
 
 // hand is one path during a deal.
@@ -104,7 +103,7 @@ func (d *Dealer) Deal(now time.Duration, b *Buffer) {
 		}
 		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
 			queueUp(takers, b.Plays(now, at))
-			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+b.Plays(now, at))/2, b.Feed.Index(at) == 0, b.Feed.Parts()-1-b.Feed.Index(at))
+			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+b.Plays(now, at))/2, b.Feed.Index(at) == 0)
 			p.dealt = now
 		} else if left != 0 {
 			b.Undealt = true
@@ -127,7 +126,7 @@ func queueUp(takers []*hand, plays time.Duration) {
 }
 
 // dealPart gives out some slices of a part, each of about so many bytes, which should arrive by some time.
-func (d *Dealer) dealPart(p *Part, left media.Slices, takers []*hand, sliceBytes int, by time.Duration, key bool, more int) {
+func (d *Dealer) dealPart(p *Part, left media.Slices, takers []*hand, sliceBytes int, by time.Duration, key bool) {
 	var shares plan.Kbps
 	for _, h := range takers {
 		shares += h.share
@@ -135,12 +134,6 @@ func (d *Dealer) dealPart(p *Part, left media.Slices, takers []*hand, sliceBytes
 	bytes, most := left.Len()*sliceBytes, mostCredit*media.SlicesPerPart*sliceBytes
 	for _, h := range takers {
 		d.credit[h.Slot] = min(max(d.credit[h.Slot]+int(int64(bytes)*int64(h.share)/int64(max(shares, 1))), -most), most)
-	}
-	for _, h := range takers { // the last path goes on until it has its share of the segment
-		if !key && h.Slot == d.last && h.share > 0 && h.arrival(bytes) <= by && (h.turn <= by || h.bySplit) && d.credit[h.Slot]+more*int(int64(bytes)*int64(h.share)/int64(shares)) > bytes/2 {
-			d.credit[h.Slot], h.free, p.owed[h.Slot], h.Outdated = d.credit[h.Slot]-bytes, h.arrival(bytes), p.owed[h.Slot]|left, true
-			return
-		}
 	}
 	step := 1
 	if h := d.taker(takers, 0, clock.Never); p.Doubted != nil || !key && h.share > 0 && h.arrival(bytes) <= by {
@@ -150,7 +143,6 @@ func (d *Dealer) dealPart(p *Part, left media.Slices, takers []*hand, sliceBytes
 	for range left.Len() / step {
 		h := d.taker(takers, step*sliceBytes, by)
 		counts[h.Slot], d.credit[h.Slot], h.free = counts[h.Slot]+step, d.credit[h.Slot]-step*sliceBytes, h.arrival(step*sliceBytes)
-		d.last = h.Slot
 	}
 	for _, h := range takers {
 		share := left.Head(counts[h.Slot])
