@@ -20,7 +20,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/internal/walk"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
@@ -65,7 +64,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/actions", trust.Only(o.answer(open, o.serveActions), operators...))
 	mux.Handle("POST /v1/actions", trust.Only(o.answer(open, writing[ingest.Action](o.books[actionsBook])), operators...))
 	mux.Handle("GET /v1/walk", trust.Only(o.answer(open, o.serveWalk), operators...))
-	mux.Handle("POST /v1/walk", trust.Only(o.answer(open, writing[walk.Test](o.books[walkBook])), trust.Link))
+	mux.Handle("POST /v1/walk", trust.Only(o.answer(open, o.serveLogTest), trust.Link))
 	mux.Handle("POST /v1/walk/heard", trust.Only(o.answer(open, o.serveHeard), trust.Link))
 	mux.Handle("GET /v1/books/{book}", trust.Only(o.afterVideo(o.answer(open, o.serveBook)), trust.Origin))
 	mux.Handle("GET /v1/event", trust.Only(o.afterVideo(o.answer(informed, o.forVenue(o.serveEvent))), anyone...))

@@ -25,7 +25,9 @@ const (
 	actionsBook, walkBook = "actions", "walk"
 	// These are how much of each one's end is listed: about 4,000 actions, and 50,000 tests.
 	actionsListed, testsListed = 1 << 20, 8 << 20
-	copyBooksEvery             = time.Second
+	// mostTestsBytes keeps a walker or a stolen edge from filling the disk that the replays need.
+	mostTestsBytes = 32 << 20
+	copyBooksEvery = time.Second
 )
 
 func openBooks(dir string) map[string]*logbook.Book {
@@ -50,6 +52,13 @@ func writing[T any](book *logbook.Book) call {
 func (o *origin) serveActions(*http.Request) (int, any, error) {
 	all, err := logbook.Newest[ingest.Action](o.books[actionsBook], actionsListed)
 	return http.StatusOK, all, err
+}
+
+func (o *origin) serveLogTest(r *http.Request) (int, any, error) {
+	if o.books[walkBook].Bytes() > mostTestsBytes {
+		return 0, nil, ingest.Refuse(http.StatusConflict, "walk.jsonl is full: stop both origins between events, and delete it at each")
+	}
+	return writing[walk.Test](o.books[walkBook])(r)
 }
 
 func (o *origin) serveWalk(*http.Request) (int, any, error) {

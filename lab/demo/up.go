@@ -204,7 +204,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 
   Proof of the network:
     %[1]s/?walk  is the walk test, which the console ticks off. This hall has wires, and no radios.
-    %[7]s plan %[9]s/venue.yaml --seats 100  says what a crowd would get here.
+    %[7]s plan %[11]s/venue.yaml --seats 100  says what a crowd would get here.
 
   Other players need a ticket:
     TICKET=%[4]s
@@ -212,7 +212,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
     %[7]s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.
-`, here, phone, console.Port, ticket, edge, mainCamera, d.Program(drill.Product), d.Dir, operator, drop)
+`, here, phone, console.Port, ticket, edge, mainCamera, d.Program(drill.Product), d.Dir, operator, drop, d.Folder(d.Venue.Controllers[0].Name))
 	return nil
 }
 

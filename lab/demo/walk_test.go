@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera"
@@ -67,12 +68,14 @@ func TestAWalkTicksOffRadios(t *testing.T) {
 		w.shot(t, "walk-phone")
 		c.shot(t, "walk-console")
 	}}, step{"a fan's ticket gets a verdict, and ticks nothing off", func(t *testing.T) {
-		rig.Must(t, os.Remove(h.Folder("o0")+"/data/walk.jsonl"))
+		book := filepath.Join(h.Folder("o0"), "data", "walk.jsonl")
+		rig.Must(t, os.RemoveAll(book))
 		rig.Must(t, h.Start("o0"))
 		rig.Must(t, place(phone, "R3"))
 		w.do(t, "goto", h.door+"/e1/walk/#ticket="+h.ticket(t))
 		w.do(t, "tap", "#begin")
 		w.await(t, `/R3: [^]*Not saved/.test(results.innerText)`)
+		rig.Eventually(t, func() error { _, err := os.Stat(book); return err })
 		rig.Must(t, h.Kill("o1"))
 		sheet, err := h.Origins.Walk(t.Context())
 		if rig.Must(t, err); sheet.Links[4].Test == nil || sheet.Links[5].Test == nil || sheet.Links[6].Test != nil || sheet.Links[7].Test != nil {

@@ -92,16 +92,21 @@ func (b *Book) After(c Cursor) (page Page, err error) {
 	return page, err
 }
 
+// Bytes is the file's length, or 0.
+func (b *Book) Bytes() int64 {
+	info, err := os.Stat(b.path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 // Newest gives the lines in so many bytes at the end.
 func Newest[T any](b *Book, bytes int64) ([]T, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var from int64
-	if info, err := os.Stat(b.path); err == nil {
-		from = max(0, info.Size()-bytes)
-	}
 	all := []T{}
-	_, err := b.scan(from, math.MaxInt64, func(line []byte) {
+	_, err := b.scan(max(0, b.Bytes()-bytes), math.MaxInt64, func(line []byte) {
 		var value T
 		if json.Unmarshal(line, &value) == nil {
 			all = append(all, value)
