@@ -55,6 +55,26 @@ A tap lands on a whole part, and so up to 0.16 s behind. Most of what is left is
 - **Half a round trip is added to the dates.** A link reads the phone's clock one transit early, which put phones on the bad night 57 ms ahead.
 - **Falling back.** A stall's extra used to fade by 1 s a minute, so a screen was out of step for that long. It now holds for 20 s, and then goes at once. On the full radios of the pinned simulations the two rules, and one between, waited the same within 0.01 s.
 
+## Links with nothing to spare
+
+Hidden bytes and catching up both come out of a full link's buffers, until lower rungs pay for them. Where all are on the lowest rung, only the reserve refills those, by 0.04 s a second. In the pinned halls that fill beyond their places within 2 s,
+fans began with 0.25 s in hand, where they had 0.55. A hall that fills in 6 s at a delay of 1 s stalled for 0.81% of the time, where it had 0.17% with its fans up to 2.7 s back.
+
+| Tried | |
+|---|---|
+| **An unsettled viewer with little in hand stays on the two lowest rungs while its links are short** | That hall's stalls about halve, for 0.002 of quality at a delay of 1 s. On the lowest alone, it cost 0.013. |
+| **On the lowest rung, catch up only with three quarters in hand** | Strong phones in a heavy scene waited 0.20 s, and not 0.30. |
+| **With no plan, seniors go first only within 0.4 s while the places fit and are exact** | They had kept 0.8 to 1.6 s while the last eight fans ran dry. |
+| No landing while a link's slack is short | A sixth of ordinary taps see as little. Those who did not land had picture left out later, and waited 1.43 s on a full radio, and not 1.03. |
+| A budget of 4% of a link's time for newcomers' hidden bytes (`b367b0a7`) | It halves the fast hall's stalls again. The overfull halls failed 11 of 36 runs, and not 13, and once 18 of 24, and not 16. Not worth a field in every status. |
+| Give back what was hidden by playing slowly | The full radio's wait went from 1.0 to 1.85 s. |
+| Look for plans four times as slowly on a short link | One hall failed on 1 network of 6, and not on all. But phones stayed at a sender that was cut off, and broke promise 1 on 3 of 6. |
+
+Those halls passed by luck before, too: on six networks that no test uses, the earlier build failed 8 of the 36 runs.
+
+**Patience counts from the tap too.** On real clocks the slowest first answers take 60 ms and more, and 55 ms on top of those was the p99. So a tap also stops waiting 76 ms after it asked, at the default delay. Wires lose little by that.
+On Wi-Fi fewer taps land, and the delay's p99 at 2.5 s is 3.7 to 3.9 s, where it was 3.6 before any landing.
+
 ## Why a tap does not start at its fair rung
 
 The aim was a quality of 0.95 on edge night. It is 0.93, as it was. The links carry 98.7% of the optimum's bytes in every second but those at a replay's end, so a higher rung at a tap comes out of somebody's later segments.
