@@ -37,7 +37,7 @@ func (h *fansHall) wantReportOf(fans []*fansPhone, r audience.Report) {
 				}
 				views++
 				for _, part := range v.parts {
-					shown := max(0, min(part.takes, v.to-part.plays))
+					shown := max(0, min(part.takes-part.skip, v.to-part.plays))
 					seconds, kbit = seconds+shown, kbit+shown*float64(h.ladder[part.Ref.Rung])
 				}
 			}
@@ -123,7 +123,7 @@ func played(fans []*fansPhone) (seconds float64) {
 	for _, p := range fans {
 		for _, v := range p.history() {
 			for _, part := range v.parts {
-				seconds += max(0, min(part.takes, v.to-part.plays))
+				seconds += max(0, min(part.takes-part.skip, v.to-part.plays))
 			}
 		}
 	}
