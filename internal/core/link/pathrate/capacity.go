@@ -184,6 +184,9 @@ func (w *Wire) measure(now time.Duration) {
 	if w.slow() { // other edges may have sent less than they were lent, so their bytes cannot show that the wire carries more
 		m.delivered -= min(m.foreign, max(0, m.delivered-w.carried.Bytes(m.time)))
 	}
+	if w.slow() && m.starved() { // nor can bytes that TCP has sent again, which may only have joined the queue
+		m.delivered = min(m.delivered, max(w.carried.Bytes(m.time), m.arrived*9/8))
+	}
 	kbps, dead := min(max(m.kbps(), least), w.pace), plan.RateOf(m.arrived, m.time) < least/20
 	if !dead && !w.ticks.Thrifty {
 		kbps = min(max(m.kbps(), 1), w.pace)
