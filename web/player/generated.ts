@@ -95,6 +95,7 @@ export const LEAST_LIVE_DELAY = 600000000;
 export const LEAST_FEED_DELAY = 300000000;
 
 export const LEAVE_AFTER = 500000000;
+export const REST_WITHIN = 300000000;
 export const DISPUTE_TIME = 1000000000;
 export const SLOWER_SEQS = 7;
 export const MOST_LAG = 2000000000;

@@ -267,20 +267,37 @@ func TestAPhonePlaysSoonAfterAGapBetweenRadios(t *testing.T) {
 	}
 }
 
+// roam loses every packet for some time, and all later ones of the connection to the first edge.
+func (v *venue) roam(gap time.Duration) {
+	v.links[0].conn.mute = true
+	for _, n := range v.links {
+		n.cut = true
+	}
+	v.run(gap)
+	for _, n := range v.links {
+		n.cut = false
+	}
+}
+
+func TestARoamCostsNoMorePictureThanItsStall(t *testing.T) {
+	t.Parallel()
+	for played := 10 * time.Second; played < 12*time.Second; played += 200 * ms {
+		v := watchingVenue(t, 1, played)
+		v.roam(3100 * ms)
+		v.run(5 * time.Second)
+		leftOut := time.Duration(int(v.last().Number()-v.played[0].Number())+1-len(v.played)) * 200 * ms
+		if v.longestStall() == 0 || leftOut > v.longestStall()+300*ms {
+			t.Errorf("at %v it left out %v, with %s", played, leftOut, v.story())
+		}
+	}
+}
+
 // The backup has no grant, so a phone that went there would have to dial once more, or begin its next segment at the lowest rung.
 func TestAPhoneThatRoamsGoesOnAtItsOwnEdge(t *testing.T) {
 	t.Parallel()
 	for gap := 1500 * ms; gap < 3*time.Second; gap += 130 * ms {
 		v := watchingVenue(t, 1, 10*time.Second)
-		v.links[0].conn.mute = true
-		for _, cut := range []bool{true, false} {
-			for _, n := range v.links {
-				n.cut = cut
-			}
-			if cut {
-				v.run(gap)
-			}
-		}
+		v.roam(gap)
 		v.watch = func(work phone.Work) {
 			if i := slices.IndexFunc(work.Sends, func(s phone.Send) bool { return s.Edge != edges[0] }); i >= 0 {
 				t.Errorf("after a gap of %v it wrote to edge %d", gap, work.Sends[i].Edge)

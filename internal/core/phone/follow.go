@@ -20,6 +20,8 @@ import (
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
 	leaveAfter = plan.Slot
+	// restWithin is about the further stall that it takes to finish a segment on a path that has just come back.
+	restWithin = 300 * time.Millisecond
 	// disputeTime is the same for a seek to footage that one origin lacks and another has said that it holds. That one may have gone since.
 	disputeTime = 2 * leaveAfter
 	// slowerSeqs covers the longest delay_ms of 10 s, the seq that has begun, and one for a camera that sends whole segments.
@@ -186,10 +188,19 @@ func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Stateme
 	case !stalled:
 	case !v.Started && seq > stated.Front+v.awaitedSeqs() && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
-	case v.Started && v.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.Front() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
+	case v.Started && v.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.Front() > seq && c.Reached(v.Due+v.patience(c.Now, ps)-v.Stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can
 	}
 	return seq
+}
+
+// patience is the stall for which a viewing gives up the rest of a segment. What it leaves out beyond that stall is one more wait, since the next
+// segment cannot play early. That is worth it on a slow path, but one that was only interrupted will soon bring the rest.
+func (v *viewing) patience(now time.Duration, ps *paths.Set) time.Duration {
+	if ps.Interrupted(now) {
+		return max(leaveAfter, v.Feed.Time(v.Start(1)-v.Next)-restWithin)
+	}
+	return leaveAfter
 }
 
 // awaitedSeqs is how far ahead of its camera a seek may wait. A rewound one may have its instant from a camera whose pictures come sooner.

@@ -7,6 +7,7 @@ import {
   MOST_BUFFER,
   MOST_LAG,
   MOST_QUIET,
+  REST_WITHIN,
   SEEK_LAG,
   SEGMENT_TIME,
   SLOWER_SEQS,
@@ -18,6 +19,7 @@ import type { Clock } from "./clock";
 import { type Feed, NO_FEED, filmedAt, frontOf, startAt } from "./feed";
 import { nobodyHasNext } from "./fetch/lost";
 import { Segment } from "./fetch/segment";
+import { interrupted } from "./paths/redial";
 import type { Paths } from "./paths/set";
 import type { Aim } from "./playout/aim";
 import type { Viewing } from "./viewing";
@@ -109,7 +111,8 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: A
   const early = !v.started && seq > stated.front + (v.rewound ? SLOWER_SEQS : 1) && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && v.nextIndex > 0 && v.segments[0].rung > 0 && frontOf(v.feed) > seq;
-  return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;
+  const rest = interrupted(c.now, paths) ? (v.perSegment - v.nextIndex) * v.usualTime - REST_WITHIN : 0;
+  return stuck && c.reached(v.due + Math.max(LEAVE_AFTER, rest) - v.stalls) ? seq + 1 : seq;
 }
 
 function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: number): number {

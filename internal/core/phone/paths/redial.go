@@ -64,6 +64,13 @@ func (ps *Set) redial(c *clock.Clock, a *Path, watching bool) bool {
 	return true
 }
 
+// Interrupted tells whether every path is silent, or has only just been dialled.
+func (ps *Set) Interrupted(now time.Duration) bool {
+	return !slices.ContainsFunc(ps.All, func(a *Path) bool {
+		return a.stage == connected && a.MissedAt == 0 && a.Grade != Down && now >= a.dialAt+redialAlone
+	})
+}
+
 // wasDark tells whether TCP has just answered a standby that had gone unanswered. Then most likely no edge has failed, and the phone was between radios.
 func (a *Path) wasDark() bool {
 	s := a.standby

@@ -18,6 +18,9 @@ const redialling = (c: Clock, { dialer }: Path) =>
 
 const waits = ({ dialer }: Path) => dialer.redials && dialer.stage === Stage.Idle;
 
+export const interrupted = (now: Duration, { all }: Paths) =>
+  !all.some((a) => a.connected && !a.missedAt && a.grade !== Grade.Down && now >= a.dialer.dialAt + REDIAL_ALONE);
+
 export function rejoin(c: Clock, paths: Paths, a: Path): void {
   const [own, s] = [a.dialer, a.standby?.dialer];
   if (!s?.failed || s.stage !== Stage.Handshaking || own.dialAt >= s.dialAt) return;
