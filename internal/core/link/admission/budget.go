@@ -31,6 +31,8 @@ type budget struct {
 	offered, lent plan.Kbps
 	// backupFrom is when the last backup's bytes have left the time of the fifth slot, so that this edge may have its part.
 	backupFrom time.Duration
+	// ownedAt is when it last sent as much as it liked.
+	ownedAt time.Duration
 	// steady is what its phones may take in the long run, as of the last batch.
 	steady plan.Kbps
 	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
@@ -60,9 +62,13 @@ func (g *budget) repay(bytes int) {
 }
 
 // guestBytes is this edge's part of the fifth slot. Most of it is the backup's, since that is where phones go. A little is
-// kept back, since a loan does not begin at the same moment at both edges.
+// kept back, since a loan does not begin at the same moment at both edges. A sender that has lost the link without hearing of it has
+// used much of that slot already, by sending beside its successor.
 func (a *Admission) guestBytes() int {
 	all, others := a.Estimator.Wire.MostDeclarable().Bytes(plan.Slot)*15/16, a.Edges-2
+	if g := &a.budget; g.yields && g.others.PlannedKbps > 0 && a.tickedAt < g.ownedAt+loan.SharedSlots*plan.Slot {
+		all /= 4
+	}
 	switch at := a.placement; {
 	case a.budget.uncounted:
 		return min(all/4/max(1, others), a.budget.lent.Bytes(loan.SharedSlots*plan.Slot))
@@ -156,6 +162,7 @@ func (a *Admission) BeginTick(now time.Duration, paths int) (foreignBytes int) {
 	var others plan.Kbps
 	passed := min(now-a.tickedAt, plan.Slot)
 	if !a.borrows() {
+		a.budget.ownedAt = now
 		others = min(a.leftToGuests(now)+a.elsewhereKbps(), a.Estimator.Wire.Kbps().Payload()) + a.callKbps(now, paths)
 	} else if own := plan.RateOf(a.guestBytes(), loan.SharedSlots*plan.Slot); a.budget.lent > own {
 		a.budget.repay((a.budget.lent - own).Bytes(passed))
