@@ -121,7 +121,7 @@ export class Chooser {
       parts: v.kept(i),
       late,
       rescued: v.rescued,
-      short: paths.all.every((a) => a.status.slack < div(2 * this.aim.at(now), 3)),
+      slack: Math.max(0, ...paths.all.map((a) => a.status.slack)),
       pressed: !planned || paths.all.some((a) => v.inHand(now) <= REPAIR_TIME + 10 * a.status.roundTrip),
       begun: goesOn ? { rung: begun.rung, have: begun.parts.map(({ have }) => have) } : undefined,
     });

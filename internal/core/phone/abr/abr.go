@@ -50,8 +50,10 @@ type Situation struct {
 	Parts      int
 	// Begun is nil unless it already has a rung. Late says that a part is overdue, or has lost its path.
 	Late bool
-	// Rescued says that the viewing has had to ask a second path for some part, and Short that no link sends its viewers two thirds of the aim ahead.
-	Rescued, Short bool
+	// Rescued says that the viewing has had to ask a second path for some part.
+	Rescued bool
+	// Slack is the most that any of its links has.
+	Slack time.Duration
 	// Pressed says that what is in hand would not outlast a lost packet and ten round trips, or that the links have no plan.
 	Pressed bool
 	Begun   *Begun
@@ -109,12 +111,17 @@ func (s *Situation) safe(b *Begun) bool {
 		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < briefStall)
 	}
 	// Until the viewer has settled its rates may be guesses. So it heeds jammed links, and a short buffer once a rescue has shown them wrong.
-	// In a rush its grant is also from before the others came, which shows first in the links' slack.
-	if !s.Settled && (s.Burst == 0 || s.InHand < s.Aim/3 && (s.Rescued || s.Short && b.Rung > 1)) {
+	if !s.Settled && (s.Burst == 0 || s.InHand < s.Aim/3 && s.Rescued || s.rushes(b.Rung)) {
 		return false
 	}
 	f := s.forecast(b, s.Sure)
 	return f.lead <= s.InHand && f.left >= s.Aim*2/3
+}
+
+// rushes tells whether a rung is too bold for a viewer that has just tapped. In a rush its grant is from before the others came, which shows
+// first in the links' slack. So the less it has in hand, and the links to spare, the nearer it stays to the lowest.
+func (s *Situation) rushes(rung plan.Rung) bool {
+	return rung > 1 && s.InHand < s.Aim/3 && s.Slack < s.Aim*2/3 || rung > 2 && s.InHand < s.Aim*2/3 && s.Slack < s.Aim*5/6
 }
 
 // possible tells whether the paths and the links might carry a rung that the viewer is promised.

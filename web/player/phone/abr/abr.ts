@@ -29,7 +29,7 @@ export interface Situation {
   parts: number;
   late: boolean;
   rescued: boolean;
-  short: boolean;
+  slack: Duration;
   pressed: boolean;
   begun?: Begun;
 }
@@ -56,10 +56,14 @@ function safe(s: Situation, rung: Rung): boolean {
   const usual = (index: number) => usualBytes(s.cadence, s.ladder[rung], index, ALL_SLICES);
   if (s.inHand === 0)
     return usual(0) + div(s.skip, partTimeOf(s.cadence)) * usual(1) <= s.burst && (!s.speed || s.stalled < BRIEF_STALL);
-  if (!s.settled && (s.burst === 0 || (s.inHand < div(s.aim, 3) && (s.rescued || (s.short && rung > 1))))) return false;
+  if (!s.settled && (s.burst === 0 || (s.inHand < div(s.aim, 3) && s.rescued) || rushes(s, rung))) return false;
   const { lead, left } = forecast(s, { rung }, s.sure);
   return lead <= s.inHand && left >= div(2 * s.aim, 3);
 }
+
+const rushes = ({ inHand, slack, aim }: Situation, rung: Rung) =>
+  (rung > 1 && inHand < div(aim, 3) && slack < div(2 * aim, 3)) ||
+  (rung > 2 && inHand < div(2 * aim, 3) && slack < div(5 * aim, 6));
 
 function possible(s: Situation, rung: Rung): boolean {
   const length = s.parts * partTimeOf(s.cadence);
