@@ -30,15 +30,28 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 	}
 }
 
-// pollRest is how long a poll waits at an origin that has no time for its cameras. Other nodes poll it some 25 times a second, which
-// is as much work as the lowest rungs of six cameras. Each asks again only once it is answered, so they then do a fifth as often.
-const pollRest = 750 * time.Millisecond
+// yieldMore is yield for a higher rung of a replay, whose whole seq is then saved again. That takes far more processor time than the call
+// shows, so an origin that is short of that rests for up to mostStrainedRest more.
+func (o *origin) yieldMore(ctx context.Context, began time.Time) {
+	const mostStrainedRest, step = 3 * time.Second, 500 * time.Millisecond
+	o.yield(ctx, began)
+	for rested := time.Duration(0); rested < mostStrainedRest && o.node.Strained() && o.short() && sleep.For(ctx, step); {
+		rested += step
+	}
+}
+
+// pollRest is how long a poll waits at an origin that has no time for its cameras. Other nodes poll it some 25 times a second, which is
+// as much work as the lowest rungs of six cameras, and each asks again only once it is answered. A controller still hears that answer in time.
+// One that is tired is late for those anyway, and rests twice as long.
+const pollRest = 375 * time.Millisecond
 
 // afterVideo holds up those calls that ask for something and bring nothing.
 func (o *origin) afterVideo(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if 0 <= r.ContentLength && r.ContentLength <= int64(len("null")) && o.node.Strained() && o.short() {
-			sleep.For(r.Context(), pollRest)
+			if sleep.For(r.Context(), pollRest); o.node.Tired() {
+				sleep.For(r.Context(), pollRest)
+			}
 		}
 		h.ServeHTTP(w, r)
 	})

@@ -72,7 +72,8 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.lacks()
 	c.findBroken()
 	for _, s := range c.hot {
-		if s.state == saved && now.Sub(s.used) > topIdleTime {
+		// One that is to gain a rung is then saved anew, with all that it has.
+		if s.state == saved && now.Sub(s.used) > topIdleTime && s.take.Tracks(limits.Ladder)&^s.Whole() == 0 {
 			clear(s.tracks[min(keptRung+1, len(s.tracks)):min(int(media.FirstSound), len(s.tracks))])
 		}
 	}
