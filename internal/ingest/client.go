@@ -58,7 +58,6 @@ type Client struct {
 	calls        sync.WaitGroup
 	clocks       clocks
 	marks        marks
-	declared     declarations
 
 	mu      sync.Mutex
 	runs    map[string]run    // by short name
@@ -264,18 +263,16 @@ func (c *Client) putParcel(ctx context.Context, p Parcel, send sendParts) error 
 		if limit == partTime {
 			go watch()
 		}
-		told := c.declarationOf(id, f)
 		put := func(first int, declare bool) error {
 			if declare {
 				if _, err := c.declare(ctx, o, id, f); err != nil {
 					return err
 				}
-				c.declared.note(o.Name, told)
 			}
 			return send(ctx, o, id, first, began)
 		}
-		if first > 0 || f.Length == 0 && c.declared.needless(o.Name, told) {
-			err := put(first, revised && first > 0)
+		if first > 0 {
+			err := put(first, revised)
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err
 			}
@@ -316,7 +313,6 @@ func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq 
 		return said, err
 	}
 	said.Tired = answer.Header.Get(TiredHeader) != ""
-	c.declared.tired.Store(o.Name, said.Tired)
 	for name := range strings.SplitSeq(answer.Header.Get(WatchedHeader), ",") {
 		if t, ok := media.ParseTrack(name); ok {
 			said.Watched |= 1 << t

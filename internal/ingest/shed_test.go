@@ -60,10 +60,9 @@ type hall struct {
 	unwatched string
 	tired     atomic.Bool
 
-	mu       sync.Mutex
-	came     map[stored][]time.Duration
-	calls    []string // of replays
-	declared int
+	mu    sync.Mutex
+	came  map[stored][]time.Duration
+	calls []string // of replays
 }
 
 type stored struct {
@@ -88,7 +87,6 @@ func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
 	defer h.mu.Unlock()
 	path, query := strings.Split(r.URL.Path, "/"), r.URL.Query()
 	if !query.Has("part") {
-		h.declared++
 		_ = json.NewEncoder(w).Encode(map[string]bool{"short": h.tired.Load(), "saved": true})
 		return
 	}
@@ -420,32 +418,5 @@ func TestAnEncoderDoesNotWaitToStopForOriginsThatTakeNothing(t *testing.T) {
 		if out.Close(); time.Since(h.began) > stopSilence {
 			t.Errorf("it took %v", time.Since(h.began))
 		}
-	})
-}
-
-func TestATiredOriginIsSparedOnlyDeclarationsThatSayNothingNew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := newHall(t, newBottleneck(0))
-		c, feed, seq := h.client(), Feed{Name: "0"}, 0
-		defer c.Close()
-		want := func(seqs, declarations int) {
-			t.Helper()
-			h.declared = 0
-			for range seqs {
-				if seq++; c.PutParts(t.Context(), feed, seq, []Part{make(Part, len(smallLadder))}, 0) != nil {
-					t.Fatal("a part was refused")
-				}
-				time.Sleep(plan.SegmentTime)
-			}
-			if h.declared != declarations {
-				t.Errorf("%d seqs up to %d had %d declarations, want %d", seqs, seq, h.declared, declarations)
-			}
-		}
-		want(3, 3)
-		h.tired.Store(true)
-		want(4, 1)
-		feed.Dates = media.Dates{{Seq: seq, Filmed: 1}}
-		want(2, 1)
-		want(5, 1)
 	})
 }

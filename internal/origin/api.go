@@ -240,7 +240,7 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 		return 0, nil, err
 	}
 	if d.Kind == media.Replay && some&^ingest.FirstTracks != 0 {
-		defer o.yieldMore(r.Context(), time.Now())
+		defer o.yield(r.Context(), time.Now())
 	}
 	var sizes []int
 	first, err := strconv.Atoi(query.Get("part"))

@@ -80,7 +80,7 @@ func (o *origin) topUpSeq(ctx context.Context, s thinSeq) (done bool) {
 	if s.footage.Seqs[s.index] = source; o.short() {
 		source = only(source, 1<<media.FirstOf(source).Parts[0].Ref.Track())
 	}
-	defer o.yieldMore(ctx, time.Now())
+	defer o.yield(ctx, time.Now())
 	err := o.cutSeq(s.replay, s.seq, source, parts)
 	if err != nil {
 		slog.Warn("a replay stays without some rungs", "replay", s.replay.ID().String(), "seq", s.seq, "error", err)

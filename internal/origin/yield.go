@@ -30,16 +30,6 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 	}
 }
 
-// yieldMore is yield for a higher rung of a replay, whose whole seq is then saved again. That takes far more processor time than the call
-// shows, so an origin that is short of that rests for up to mostStrainedRest more.
-func (o *origin) yieldMore(ctx context.Context, began time.Time) {
-	const mostStrainedRest, step = 3 * time.Second, 500 * time.Millisecond
-	o.yield(ctx, began)
-	for rested := time.Duration(0); rested < mostStrainedRest && o.node.Strained() && o.short() && sleep.For(ctx, step); {
-		rested += step
-	}
-}
-
 // pollRest is how long a poll waits at an origin that has no time for its cameras. Other nodes poll it some 25 times a second, which is
 // as much work as the lowest rungs of six cameras, and each asks again only once it is answered. A controller still hears that answer in time.
 // One that is tired is late for those anyway, and rests twice as long.
