@@ -47,6 +47,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The dial storm](dial-storm.md): why the full hall fell over when an edge died, and why phones now dial later. Its limit of one handshake for each tick is replaced.
 - [A storm of reconnections](reconnection-storm.md): a reset was taken for a failed edge, and held handshakes brought more dials.
 - [The roofline](roofline.md): what a Gbit/s costs on edges, the floors of cost and wait, short trains, and a machine that stands still.
+- [The edge's process](few-threads.md): huge pages, TLS records of our own, as few workers as the load needs, and why 0.30 is missed.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.

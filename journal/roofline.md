@@ -1,6 +1,6 @@
 # The roofline: what a Gbit/s costs
 
-**The aim** was 0.33 cores for each Gbit/s played on `edge-night`, with the drill's shaping and delay. **It is missed: we are at 0.49 to 0.51**, from 0.70 to 0.73. [The release's runs](main-job.md#the-runs-for-v050) are later than those here.
+**The aim** was 0.33 cores for each Gbit/s played on `edge-night`, with the drill's shaping and delay. **It is missed: we are at 0.49 to 0.51**, from 0.70 to 0.73. [The release's runs](main-job.md#the-runs-for-v050) are later than those here, and so is [the work on the edge's process](few-threads.md).
 
 ## The full hall
 

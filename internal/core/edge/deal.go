@@ -9,7 +9,7 @@ import (
 
 // A worker that has any link wakes for every tick, which costs as much as several writes, and leaves its core's caches cold for the next.
 // So links are dealt to as few workers as keep up with them. That is measured, since the same Gbit/s costs three times as much on lossy
-// paths, and twice as much at a goal.
+// paths, and rises by half when another edge fails.
 
 const (
 	// DealEvery is the time between two reviews, and so about how long a worker stays overloaded while another rests.
