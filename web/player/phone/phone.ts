@@ -188,7 +188,7 @@ export class Phone {
   receive(now: Duration, route: Route, m: FromLink): void {
     const v = this.viewing;
     if (m.type === "welcome") {
-      v.askedAt = Math.max(v.askedAt, now);
+      v.answerableAt = Math.max(v.answerableAt, now);
       this.reporter.welcomed();
       this.tallier.welcomed(now);
     }

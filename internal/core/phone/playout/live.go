@@ -57,7 +57,7 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 		return false
 	}
 	if h.landsBy == 0 {
-		h.landsBy = min(max(c.Now, h.Due)+landWithin, h.AskedAt+leastPatience+morePatience*1000/max(a.Delay/time.Millisecond, 1))
+		h.landsBy = min(max(c.Now, h.Due)+landWithin, h.AnswerableAt+leastPatience+morePatience*1000/max(a.Delay/time.Millisecond, 1))
 	}
 	late := max(c.Now, h.Due) - d.Filmed - a.At(c.Now)
 	hidden := min(int(h.Feed.In(max(0, late+inStep))), h.Feed.Parts()-1-h.Index())

@@ -29,15 +29,15 @@ type Playhead struct {
 	// Lead is the media time from Next on that is not to be shown. A tap waits for it until landsBy, which is 0 before its take is known.
 	Lead, landsBy time.Duration
 	Speed         plan.Speed
-	// AskedAt is the tap, or the last welcome by an edge, since no link could answer before there was one.
-	AskedAt time.Duration
+	// AnswerableAt is the tap, or the last welcome by an edge, since no link could answer before there was one.
+	AnswerableAt time.Duration
 	// The last part that was within the furthest aim played at allowedAt, and the last that was not ahead of its schedule at inStepAt.
 	allowedAt, inStepAt time.Duration
 }
 
 // New needs its first part at some time.
 func New(due time.Duration, speed plan.Speed) Playhead {
-	return Playhead{Due: due, AskedAt: due, allowedAt: due, inStepAt: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
+	return Playhead{Due: due, AnswerableAt: due, allowedAt: due, inStepAt: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
 }
 
 // Seq is the segment of the next part.

@@ -29,7 +29,7 @@ export class Playhead {
   cued = false;
   rescued = false;
   private landsBy: Duration = 0;
-  askedAt: Duration;
+  answerableAt: Duration;
   private allowedAt: Duration;
   private inStepAt: Duration;
   next: Position = 0;
@@ -45,7 +45,7 @@ export class Playhead {
     readonly speed: Speed,
   ) {
     this.partTime = stretch(speed, this.usualTime);
-    this.askedAt = this.allowedAt = this.inStepAt = due;
+    this.answerableAt = this.allowedAt = this.inStepAt = due;
   }
 
   get perSegment(): number {
@@ -132,7 +132,7 @@ export class Playhead {
     const from = Math.max(c.now, this.due);
     this.landsBy ||= Math.min(
       from + LAND_WITHIN,
-      this.askedAt + LEAST_PATIENCE + div(MORE_PATIENCE * 1000, Math.max(div(a.delay, MILLISECOND), 1)),
+      this.answerableAt + LEAST_PATIENCE + div(MORE_PATIENCE * 1000, Math.max(div(a.delay, MILLISECOND), 1)),
     );
     const late = from - d.filmed - a.at(c.now);
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
