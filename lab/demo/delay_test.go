@@ -104,23 +104,8 @@ func (f fan) behind(b *testing.B) float64 {
 	return ms[len(ms)/2]
 }
 
-// catchUp is how long a viewing may take to reach its aim: it starts up to a segment further back, and plays a tenth faster.
+// catchUp is how long a viewing may take to return to its delay after a fault.
 const catchUp = 12 * plan.SegmentTime
-
-// BenchmarkCameraToScreen measures each viewing once it has caught up, and logs where it started.
-func BenchmarkCameraToScreen(b *testing.B) {
-	f := openFan(b)
-	f.filmClock(b)
-	var first, ms []float64
-	for b.Loop() {
-		f.tap(b, "clock")
-		first = append(first, f.behind(b))
-		time.Sleep(catchUp)
-		ms = append(ms, f.behind(b))
-	}
-	b.Logf("just after the tap: %.0f ms", first)
-	f.report(b, ms)
-}
 
 // BenchmarkFreeze kills the leader, and a link in mid-piece, again and again within one viewing. It measures the longest time
 // between two pictures, which with no fault is 33 ms.

@@ -135,6 +135,7 @@ func BenchmarkTenScreens(b *testing.B) {
 				for from, i := time.Now(), 0; i < len(screens); i++ {
 					ms = append(ms, behind(screens[i].pictures(from, 2)))
 				}
+				b.Logf("each is behind by %.0f ms", ms)
 				r.add("behind", median(ms))
 				r.add("furthest apart", slices.Max(ms)-slices.Min(ms))
 			}

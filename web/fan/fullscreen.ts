@@ -11,7 +11,9 @@ async function enter(): Promise<void> {
 
 export function wireFullScreen(video: HTMLVideoElement & { webkitEnterFullscreen?(): void }): void {
   const { classList } = document.body;
-  byID("picture").onclick = () => void (sideways.matches && classList.toggle("bare"));
+  byID("picture").onclick = ({ target }) => {
+    if (sideways.matches && !(target as Element).closest("button, select")) classList.toggle("bare");
+  };
   byID("full").onclick = () => {
     if (document.fullscreenElement) void document.exitFullscreen();
     else if (document.fullscreenEnabled)

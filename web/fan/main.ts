@@ -72,7 +72,7 @@ const viewing: Viewing = {
   live: isLive,
   paused: () => playback?.paused ?? video.paused,
   toggle: () => (viewing.paused() ? resume() : pause()),
-  goLive: () => (playback && isLive() ? playback.catchUp() : backToCamera()),
+  goLive: () => (playback && (isLive() || onlyLate()) ? playback.catchUp() : backToCamera()),
 };
 
 /** Whether the fan wants a camera live, which the picture may or may not be. */
@@ -84,6 +84,12 @@ function isLive(): boolean {
   const behindMs = playback?.behindMs();
   if (behindMs === undefined) return !watched!.offAir;
   return behindMs + offAirSinceMs(watched!, playback!.showing()) <= playback!.liveWithinMs();
+}
+
+/** Whether a camera plays well, however far behind. A seek then gets to its delay, where a tap on a slow path may not. */
+function onlyLate(): boolean {
+  if (!following() || stillMs() > QUIET_MS || watched!.offAir) return false;
+  return playback!.showing()?.take === watched!.take && !offAirSinceMs(watched!, playback!.showing());
 }
 
 /** Whether the fan has seen all that there is of a camera that is off the air. Nobody signs the list, so a live picture overrules it. */

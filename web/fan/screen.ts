@@ -86,8 +86,7 @@ function offerTracks(video: HTMLVideoElement, kestrel: Client): void {
 /** Shows the button for a feed that has other angles. Their script is loaded at its first use, and takes the button over. */
 function offerAngles(video: HTMLVideoElement, kestrel: Client): void {
   let loaded: Promise<void> | undefined;
-  byID("multi").onclick = (tap) => {
-    tap.stopPropagation();
+  byID("multi").onclick = () => {
     loaded ??= import("./tiles.js").then(
       ({ wireTiles }) => wireTiles(kestrel),
       () => remark("Reload the page to see more angles."),

@@ -18,7 +18,6 @@ function newTile(place: number) {
   const [video, title, state, menu] = [element("video"), element("span"), element("p"), element("select")];
   [video.playsInline, video.ariaHidden, title.ariaHidden, state.role] = [true, "true", "true", "status"];
   menu.ariaLabel = `Picture ${place + 1}`;
-  menu.onclick = (tap) => tap.stopPropagation();
   return { video, title, state, menu, feed: "", box: element("div", video, state, title, menu) };
 }
 
@@ -79,7 +78,7 @@ export function wireTiles(kestrel: Client): void {
     count = nextCount();
     refresh();
   }
-  button.onclick = (tap) => (tap.stopPropagation(), cycle());
+  button.onclick = cycle;
   byID("tiles").append(...tiles.map(({ box }) => box));
   setInterval(refresh, 100);
   cycle();

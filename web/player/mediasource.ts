@@ -20,8 +20,9 @@ const DECODER_S = 0.4;
 /** An element that is so late jumps, and so does one that is so far ahead of other angles. */
 const LOST_S = 2;
 const EARLY_S = 0.5;
-/** It is not hurried to within this of running dry. */
+/** It is not hurried to within twice SPARE_S of running dry. */
 const SPARE_S = 0.05;
+const CALM_S = 2;
 /** Chromium doubles its sound buffer at each underrun, and so each later freeze, unless a seek comes between. */
 const NUDGE_S = 0.002;
 /** Sound may begin up to 21 ms after the picture. Browsers start across that, and WebKit may never end a seek across it. */
@@ -71,7 +72,8 @@ export class MediaSourcePlayer implements Player {
   private rate = 1;
   private factor = 1;
   private nextLook = 0;
-  private needsS = 2 * SPARE_S;
+  /** How many underruns have come lately, and in all, and from when on the timeline those are forgotten. */
+  private underruns = { lately: 0, all: 0, untilS: 0 };
   private schedule = new Schedule();
   /** The chunks that the phone timed for some other speed, or before a pause, are those that it had given by `timedFrom`. */
   private given = 0;
@@ -254,13 +256,17 @@ export class MediaSourcePlayer implements Player {
     this.pace();
   }
 
-  /** What is left when an element runs dry is what its browser and its loudspeaker need in hand. */
+  /** A browser and its loudspeaker may need more in hand than the delay leaves. So each underrun has it keep more, and for twice as long. */
   private underrun(): void {
     const { video } = this;
     if (video.seeking || video.paused || video.currentTime === 0) return;
-    const leftS = this.endS - video.currentTime;
-    if (leftS < DECODER_S) this.needsS = Math.max(this.needsS, leftS + SPARE_S);
+    const all = this.underruns.all + 1;
+    this.underruns = { lately: this.recentUnderruns() + 1, all, untilS: video.currentTime + CALM_S * 2 ** all };
     video.currentTime += NUDGE_S;
+  }
+
+  private recentUnderruns(): number {
+    return this.video.currentTime < this.underruns.untilS ? this.underruns.lately : 0;
   }
 
   private dueS(): number | undefined {
@@ -277,7 +283,8 @@ export class MediaSourcePlayer implements Player {
     const jumps = hidden || lateS > LOST_S || (lateS < -EARLY_S && targetS && this.holds(dueS));
     if (jumps && !video.seeking) return void (video.currentTime = dueS);
     if (video.readyState < video.HAVE_FUTURE_DATA) return this.crossGap();
-    const spareS = this.endS - video.currentTime - this.needsS - lengthOf(last) / SECOND;
+    const needsS = Math.min((2 + this.recentUnderruns()) * SPARE_S, DECODER_S);
+    const spareS = this.endS - video.currentTime - needsS - lengthOf(last) / SECOND;
     const factor = correction(Math.min(lateS, Math.max(spareS, 0)), this.factor, this.keepsUp());
     if (factor !== this.factor) this.playAt(factor);
     if (factor === 1) return;

@@ -70,7 +70,7 @@ function onCamera(t: TestContext) {
   const [awakeMs, wallMs] = [performance.now(), Date.now()];
   t.mock.method(performance, "now", () => awakeMs + page.ms);
   t.mock.method(Date, "now", () => wallMs + page.ms);
-  const play = (cue: PageCue) => {
+  const play = (cue: PageCue, delayS = 2.5) => {
     page.player?.close();
     const start = (player: Player, tap: Cue) => ((page.player = player), page.taps.push(tap));
     const playback = new Playback(page.video as unknown as HTMLVideoElement, { start, goOn() {}, rest() {} });
@@ -85,22 +85,38 @@ function onCamera(t: TestContext) {
       end: page.ms / 200,
       endAt: now(),
     };
-    playback.heard(word, 2.5 * SECOND);
+    playback.heard(delayS ? word : NO_FEED, delayS * SECOND);
     return playback;
   };
   return { page, play };
 }
 
-// A change that went on from the instant on the screen would lose the time for which the picture stood, and quick changes would add those up.
-test("TestQuickChangesOfCameraStayLive", (t) => {
+test("TestQuickChangesOfCameraStayLive, after a link answers", (t) => {
   const { page, play } = onCamera(t);
-  const playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true });
-  page.ms += 400;
+  let playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true });
+  const behindMs = [];
+  for (let change = 0; change < 20; change++) {
+    page.ms += 400;
+    playback = play(playback.cue());
+    behindMs.push(Math.round(page.ms - page.taps.at(-1)!.atMs));
+  }
+  assert.deepEqual(behindMs, [2900, ...Array(19).fill(3000)]);
+  page.ms += 100;
   playback.catchUp();
-  assert.deepEqual(page.taps, [TAP]);
-  page.ms += 400;
-  play(playback.cue()).catchUp();
-  assert.deepEqual(page.taps, [TAP, TAP, TAP]);
+  assert.equal(Math.round(page.ms - playback.showing()!.atMs), 2500);
+});
+
+test("a live change of camera is a tap before a link answers, very near the camera, and to a feed of another delay", (t) => {
+  const { page, play } = onCamera(t);
+  for (const [fromS, toS] of [
+    [0, 2.5],
+    [0.3, 0.3],
+    [2.5, 0.3],
+    [2.5, 4],
+  ]) {
+    play(play({ point: { take: 1, atMs: page.ms - 2500 }, live: true }, fromS).cue(), toS);
+    assert.deepEqual(page.taps.at(-1), TAP, `from ${fromS} to ${toS} s`);
+  }
 });
 
 test("TestAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {

@@ -5,7 +5,7 @@
 // again only where that ends with a segment. The picture then goes on with no break, at the granted rung.
 import { now } from "./clock";
 import { type SeqDate, filmedAt, isBeforeLast, mediaTimeAt } from "./dates";
-import { Kind, MAX_SEQ, MOST_BUFFER, MOST_RAISE, SEGMENT_TIME, Speed } from "./generated";
+import { Kind, LEAST_LIVE_DELAY, MAX_SEQ, MOST_BUFFER, MOST_RAISE, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
 import { type Header, endsSegment } from "./header";
 import { partTimeOf } from "./media";
@@ -31,8 +31,10 @@ export interface Cue {
   point?: Point;
   speed?: Speed;
   paused?: boolean;
-  /** Whether to keep up with the camera. It then starts at the feed's delay, as a tap does, and the point only tells what the fan expects. */
+  /** Whether to keep up with the camera from the point on. */
   live?: boolean;
+  /** The delay for which a live point is right. Any other feed starts as at a tap, and so does every feed at 0. Only `Playback.cue` gives one. */
+  delayMs?: number;
 }
 
 interface Dated {
@@ -80,6 +82,7 @@ export class Playback {
   /** What the links last said of each take, and under 0 of any. A paused picture may be of one that the phone has left. */
   private readonly words = new Map<number, Feed>();
   private delayMs = 0;
+  private cuedForMs?: number;
   /** The picture from which `skippedMs` counts, and when it was on the screen. */
   private seen?: { point: Point; whenMs: number };
 
@@ -103,9 +106,16 @@ export class Playback {
     return this.player;
   }
 
-  /** The cue that goes on from there. */
+  /**
+   * The cue that goes on from there. A seek loses the time that it takes, and quick changes of camera would add those up. So a live one leaves out what
+   * is too much. Very near the camera any loss is, and a tap lands by itself.
+   */
   cue(): Cue {
-    return { point: this.showing(), speed: this.speed, paused: this.paused, live: this.live };
+    const [point, behindMs, { delayMs }] = [this.showing(), this.behindMs(), this];
+    const cue = { point, speed: this.speed, paused: this.paused, live: this.live };
+    if (!this.live || !point) return cue;
+    if (behindMs === undefined || delayMs < LEAST_LIVE_DELAY / MILLISECOND) return { ...cue, delayMs: 0 };
+    return { ...cue, point: { ...point, atMs: point.atMs + Math.max(0, behindMs - delayMs - NOTABLE_MS) }, delayMs };
   }
 
   /** How long ago the picture on the screen reached an origin. It is undefined for a replay, and until that is known. */
@@ -121,7 +131,8 @@ export class Playback {
 
   /** Skips to the feed's delay behind the camera, unless it is about there. */
   catchUp(): void {
-    if ((this.behindMs() ?? 0) - this.delayMs > NOTABLE_MS) this.start({});
+    const [point, lateMs] = [this.showing(), (this.behindMs() ?? 0) - this.delayMs];
+    if (point && lateMs > NOTABLE_MS) this.start({ point: { ...point, atMs: point.atMs + lateMs }, live: true });
   }
 
   /**
@@ -195,9 +206,10 @@ export class Playback {
   }
 
   /** Starts afresh. */
-  start({ point, speed = Speed.FullSpeed, paused = false, live = !point }: Cue): void {
+  start({ point, speed = Speed.FullSpeed, paused = false, live = !point, delayMs }: Cue): void {
     this.sought = point && { take: point.take, atMs: Math.max(0, Math.round(point.atMs)) };
     [this.speed, this.paused, this.live] = [speed, paused, live && !paused && speed === Speed.FullSpeed];
+    this.cuedForMs = delayMs;
     this.see(this.sought);
     [this.last, this.fetching, this.timed] = [undefined, speed, !paused];
     this.player = new MediaSourcePlayer(
@@ -212,7 +224,7 @@ export class Playback {
     this.phone.start(this.player, {
       take: 0,
       atMs: 0,
-      ...(this.live ? {} : this.sought),
+      ...(this.live && delayMs === 0 ? {} : this.sought),
       speed,
       live: this.live,
       in: 0,
@@ -231,6 +243,7 @@ export class Playback {
     for (const take of this.words.keys())
       if (this.words.size > KEPT_WORDS && take && take !== this.showing()?.take) this.words.delete(take);
     if (liveDelay > 0) this.delayMs = Math.min(liveDelay, MOST_BUFFER) / MILLISECOND;
+    if (this.live && word.kind === Kind.Live && this.cuedForMs && this.cuedForMs !== this.delayMs) this.start({});
     if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
   }
 

@@ -4,7 +4,7 @@
 import { type Duration, SECOND } from "./plan";
 
 /** An element is corrected from when it is ADRIFT_S off until it is within NEAR_S. Some browsers' clocks step by nearly that much. */
-const ADRIFT_S = 0.04;
+const ADRIFT_S = 0.028;
 const NEAR_S = 0.01;
 /** By how much its speed then differs: little, or as after a tap, which it should make up for within half a second. */
 const GENTLY = 1.1;
