@@ -63,6 +63,7 @@ fans began with 0.25 s in hand, where they had 0.55. A hall that fills in 6 s at
 | Tried | |
 |---|---|
 | **An unsettled viewer with little in hand stays on the two lowest rungs while its links are short** | That hall's stalls about halve, for 0.002 of quality at a delay of 1 s. On the lowest alone, it cost 0.013. |
+| **And on the three lowest while it has under two thirds of its aim, and its links have a queue** | A hall that fills in 4 s at the default delay: no stalls, and its first 10 s at a quality of 0.70, not 0.63. A quiet hall lost 0.01. |
 | **On the lowest rung, catch up only with three quarters in hand** | Strong phones in a heavy scene waited 0.20 s, and not 0.30. |
 | **With no plan, seniors go first only within 0.4 s while the places fit and are exact** | They had kept 0.8 to 1.6 s while the last eight fans ran dry. |
 | No landing while a link's slack is short | A sixth of ordinary taps see as little. Those who did not land had picture left out later, and waited 1.43 s on a full radio, and not 1.03. |
@@ -74,6 +75,8 @@ Those halls passed by luck before, too: on six networks that no test uses, the e
 
 **Patience counts from the tap too.** On real clocks the slowest first answers take 60 ms and more, and 55 ms on top of those was the p99. So a tap also stops waiting 76 ms after it asked, at the default delay. Wires lose little by that.
 On Wi-Fi fewer taps land, and the delay's p99 at 2.5 s is 3.7 to 3.9 s, where it was 3.6 before any landing.
+
+**The default stays 2.5 s.** At 1.5 s one busy Wi-Fi evening of two had long stalls ([the table](../docs/performance.md#choose-a-delay)).
 
 ## Why a tap does not start at its fair rung
 
@@ -97,5 +100,6 @@ Several feeds in one subscription would save connections, but need a second buff
 
 ## Wrong guesses
 
+- We tuned on halls that fill in 20 s. Those that fill in 4 or 6 s stalled, and a drill showed that far more than the simulation.
 - We took the waits on a full radio for the new rule of falling back, and then for playing slowly. It is the hidden bytes, which a radio with no time to spare never makes up.
 - Any overdue part was at first taken as a reason not to land. On Wi-Fi that is common, and the p99 went to 4.06 s. Only a rescue counts now.
