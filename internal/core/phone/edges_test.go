@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -279,15 +280,28 @@ func (v *venue) roam(gap time.Duration) {
 	}
 }
 
+// The next radio is so crowded that the rest of the segment never comes. To leave it at once would only be to wait for the next one's time.
 func TestARoamCostsNoMorePictureThanItsStall(t *testing.T) {
 	t.Parallel()
 	for played := 10 * time.Second; played < 12*time.Second; played += 200 * ms {
-		v := watchingVenue(t, 1, played)
-		v.roam(3100 * ms)
+		v, near := newVenue(t, 1, live(1, 0, 0)), says(func(m *proto.Status) { m.LiveDelay = time.Second })
+		v.links[0].lie = near
+		v.tap("main")
+		v.run(played)
+		v.roam(1400 * ms)
+		begun, stalledAt := v.last(), v.endOf(v.last())
+		v.links[0].lie = func(h *hall, message proto.Message) bool {
+			if m, video := message.(*proto.Piece); video {
+				header, _ := media.ReadHeader(m.Signed)
+				return header.Ref.Seq != begun.Ref.Seq
+			}
+			return near(h, message)
+		}
+		before := len(v.played)
 		v.run(5 * time.Second)
-		leftOut := time.Duration(int(v.last().Number()-v.played[0].Number())+1-len(v.played)) * 200 * ms
-		if v.longestStall() == 0 || leftOut > v.longestStall()+300*ms {
-			t.Errorf("at %v it left out %v, with %s", played, leftOut, v.story())
+		next := v.played[before]
+		if leftOut := time.Duration(next.Number()-begun.Number()-1) * 200 * ms; leftOut > next.Done-stalledAt+300*ms {
+			t.Errorf("at %v it left out %v after %v", played, leftOut, next.Done-stalledAt)
 		}
 	}
 }
