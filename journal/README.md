@@ -35,6 +35,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
 - [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
 - [A drained link as the last resort](drained-links.md): places are given out first, and fans are moved afterwards.
+- [Faults at one second](faults-at-one-second.md): why a dead radio and a sagging wire cost seconds, who gives way on an overfull radio, and what each rule gained.
 - [Rooms](rooms.md): where the seconds went when half the edges fell silent, and what each cure gained.
 - [Shards](shards.md): several senders on a large link, their check of promise 1, and a wire that slows under them.
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.

@@ -52,7 +52,7 @@ The offer by itself took three other halls from 0.76, 0.98 and 0.53 s to 0.56, 0
 | 2 | 0.40 | 0.44 | 0.29 | 2.9 | 0.921 | 24 |
 | 3 | 0.50 | 0.71 | 0.36 | 3.9 | 0.922 | 14 |
 
-**The aim of 0.3 s, 0.8 s and no breach is missed.** The radios now decide it: all but two breaches fall within 13 s of their death, and none in the room's absence. Seed 1 had none, and 0.81 s, on an earlier build of the same design.
+**The aim of 0.3 s, 0.8 s and no breach is missed.** [Later work](faults-at-one-second.md) has newer figures. The radios now decide it: all but two breaches fall within 13 s of their death, and none in the room's absence. Seed 1 had none, and 0.81 s, on an earlier build of the same design.
 1% of the viewings is about 120. Those over 0.3 s were 56 to 133 by the radios, 61 to 116 by the room, and 33 to 38 on cellular as the house filled, where a phone is granted more than its path carries.
 
 ## What failed
