@@ -49,6 +49,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A storm of reconnections](reconnection-storm.md): a reset was taken for a failed edge, and held handshakes brought more dials.
 - [The roofline](roofline.md): what a Gbit/s costs on edges, the floors of cost and wait, short trains, and a machine that stands still.
 - [The edge's process](few-threads.md): huge pages, TLS records of our own, as few workers as the load needs, and why 0.30 is missed.
+- [Visits](visits.md): fewer writes, statuses, polls and reports, and why half the writes is far from half the time.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
@@ -100,7 +101,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link then shed. Its governor is replaced by the next entry.
-- [Giving way by slack](slack-loop.md): where a starved edge's time went, and how half of it now keeps the hall playing.
+- [Giving way by slack](slack-loop.md): where a starved edge's time went, and how half of it now keeps the hall playing. Its silences are replaced by [visits](visits.md).
 - [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports (replaced by the seal alone).

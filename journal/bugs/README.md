@@ -303,7 +303,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-supply-10](n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then had too many fans wait, or cost an epoch | **Open** |
 | [N-supply-11](n-supply-11-stale-time-after-an-input.md) | A phone that was held up chose a rung by a grant that had expired meanwhile | Mended |
 | [N-supply-12](n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | Mended |
-| [N-supply-13](n-supply-13-overloaded-edge-hangs.md) | An edge that hangs while it is overloaded stalls its fans for seconds | **Open** |
+| [N-supply-13](n-supply-13-overloaded-edge-hangs.md) | An edge that hangs while it is overloaded stalls its fans for seconds | **Partly open** |
 | [W1, W3, W6](W1-cut-loses-the-play.md) | A cut silently lost the start of the play, took a dead camera's old footage for it, or kept a provisional date | Mended |
 | [W4](W4-cut-dropped-or-doubled.md) | A press of Cut was dropped, or made two replays | Mended |
 | [W13](W13-short-segments.md) | Short segments were listed as 2 s, and an upload that ended with one was refused | Mended, [also for cameras](T5-12-hlsjs-after-a-drop.md) |

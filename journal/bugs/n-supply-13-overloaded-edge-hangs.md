@@ -15,9 +15,20 @@ Simulated, the other edges got all their time back at the hang, and the longest 
 
 ## Cause
 
-Not traced fan by fan. An overloaded edge [saves time on statuses](../slack-loop.md), so it tells phones to expect a silence of 1.2 s, or of 4 s while its fans are about to run dry (`Status.Quiet`).
+Not traced fan by fan. An overloaded edge [saves time on statuses](../slack-loop.md), so it tells phones to expect a silence of 1.2 s, or of 4 s while its fans are about to run dry (as it then was).
 That is when they have the least in hand, and a hang looks the same to them. A kill closes their connections, and they leave at once.
 
 ## Fix
 
-None has been tried. The other edges could tell phones that the link has a new sender, but a phone that reaches only that link does not hear them. It could dial its backup once video that it was promised is overdue, at the price of handshakes during every overload.
+An overloaded edge now promises a write by 0.1 s before a part that it owes plays ([visits](../visits.md)). It makes that write anyway while it has any slack, so the promise costs no status. It withdraws the promise only under 0.1 s of slack, where that was a quarter of the delay.
+
+| Simulated, on 8 networks that we had not used | Before | After |
+|---|---|---|
+| The longest wait after a hang at 50% of the processor time, s | 0.5 to 3.5 | 0.4 to 1.0 |
+| At 40% | 0.2 to 4.5 | 0.4 to 0.9 |
+| At 30% | 4.2 to 5.0 | 0.9 to 5.0 |
+| With no hang at 30%, a fan's stalls in all, s | 0.6 to 1.1, and once 6.0 | 1.0 to 1.7 |
+
+It has not been run on real processes.
+
+**Still open** when fans are already running dry, as at 30%. A status every 0.5 s to each of them cut the wait after a hang to 1.2 to 3.1 s, and once 7.9. But with no hang the edge then collapsed, and fans stalled for 8 to 15 s each.
