@@ -119,6 +119,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The encoder's outbox](outbox.md): footage that slow origins have not taken is kept, and the hole is filled after the newest.
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole. Its RTSP is replaced by [RTP as packets](rtp-as-packets.md).
+- [A delay for each feed, and short parts](short-parts.md): where the encoder's time went, what an origin pays for a part, and why polls starved a short origin. It replaces what [pass-through](pass-through.md) says of sound.
 - [Pass-through](pass-through.md): segments follow the encoder's key frames, and sound and captions follow the picture's stamps.
 - [RTP as packets](rtp-as-packets.md): RTSP and WHIP without ffmpeg, and why the camera did not get smaller.
 - [Whole pictures](whole-pictures.md): where a live picture waited before it was decoded, and why not every source is remuxed into one path.
