@@ -76,6 +76,8 @@ Those halls passed by luck before, too: on six networks that no test uses, the e
 **Patience counts from the tap too.** On real clocks the slowest first answers take 60 ms and more, and 55 ms on top of those was the p99. So a tap also stops waiting 76 ms after it asked, at the default delay. Wires lose little by that.
 On Wi-Fi fewer taps land, and the delay's p99 at 2.5 s is 3.7 to 3.9 s, where it was 3.6 before any landing.
 
+**In drills** fewer taps land than in the simulation, since their first answers are later. A full hall's edge night had a delay of 3.42 s at p99, where it had 3.6, and the Wi-Fi hall 3.50. Their median waits rose by up to 0.02 s.
+
 **The default stays 2.5 s.** At 1.5 s one busy Wi-Fi evening of two had long stalls ([the table](../docs/performance.md#choose-a-delay)).
 
 ## Why a tap does not start at its fair rung

@@ -42,6 +42,9 @@ func (p *period) compareTurns() {
 
 // Carried is the second bound.
 func (r *Rate) Carried(kbps plan.Kbps) {
+	if float64(kbps) >= r.carried || r.at > r.carriedAt+plan.Slot {
+		r.carried, r.carriedAt = float64(kbps), r.at
+	}
 	if kbps > r.Kbps() {
 		r.jump(float64(kbps))
 	}

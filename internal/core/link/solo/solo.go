@@ -55,6 +55,9 @@ type Rate struct {
 	// queuedAt, unless it is 0, is since when the radio has had packets waiting for the phone.
 	queuedAt time.Duration
 	fellFrom float64 // the highest rate that it has jumped down from
+	// carried is the most that its bytes have lately proved, at carriedAt.
+	carried   float64
+	carriedAt time.Duration
 }
 
 // Kbps is the estimate.
@@ -91,9 +94,11 @@ func (r *Rate) Inherit(now time.Duration, kbps plan.Kbps) {
 
 // Tell takes in what the access point says.
 func (r *Rate) Tell(now time.Duration, kbps plan.Kbps) {
-	r.age(now)
-	r.toldAt = now
 	told := float64(kbps)
+	if r.age(now); 2*told < r.carried && now <= r.carriedAt+2*plan.Slot && r.queuedAt == 0 { // it is from a fade that is over
+		return
+	}
+	r.toldAt = now
 	if r.told == 0 {
 		r.kbps, r.told, r.wobble, r.variance = told, told, params.toldDoubt*params.toldDoubt, params.toldDoubt*params.toldDoubt
 		return

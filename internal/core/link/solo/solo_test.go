@@ -122,3 +122,14 @@ func TestAFadeShowsWithinASecondEvenAfterAFreshWord(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportOfAFadeThatIsOverChangesNothing(t *testing.T) {
+	for after, want := range map[time.Duration]plan.Kbps{time.Second / 2: 90_000, 3 * time.Second: 12_000} {
+		var r Rate
+		r.Tell(time.Second, 90_000)
+		r.Carried(60_000)
+		if r.Tell(time.Second+after, 12_000); r.Kbps() > want*3/2 || r.Kbps() < want*2/3 {
+			t.Errorf("%v after its bytes proved 60 Mbit/s, a report of 12 leaves it at %d kbit/s", after, r.Kbps())
+		}
+	}
+}
