@@ -27,7 +27,7 @@ Simulated: 900 seats on six full wires or 675 on 18 radios, for 64 s with a goal
 | As it stands, seed 3 | Before | After |
 |---|---|---|
 | Writes at a delay of 1 s; with 0.5% loss | 8.8; 9.7 | 7.8; 5.9 |
-| Polls on radios, whose 4.7 writes are as they were | 45 | 24 |
+| Polls on radios, whose 4.7 writes are as they were | 45 | 26 |
 | Reads on wires; on radios; at a delay of 1 s | 3.0; 2.1; 3.0 | 2.2; 1.5; 2.9 |
 | Reviews of paths | 50 | 10 or fewer |
 
@@ -68,10 +68,10 @@ With 900 radios, 50 cameras and 400 phones on two edges, both builds filled thei
 ## Wrong guesses
 
 - **A radio could poll after the usual wait.** The wait is measured by those polls, so it confirmed itself: quality fell to 0.45. At four fifths, phones that held back acknowledgements still took up to half from the others.
-  So the path's own last wait bounds it too, less a turn. A path whose rate has fallen is polled as before, or its return goes unseen.
+  So the path's own last wait bounds it too, less a turn. A path whose rate has fallen is polled as before, or its return goes unseen. So are all while any write is late, or the liars still took a tenth.
 - **Statuses were only for phones.** Their acknowledgements also showed a link that its wire was alive. With a quarter of its phones lost and the rest quiet, it took the wire for dead on 7 networks of 12. Paths are not quiet while the link is jammed or its wire in doubt.
 - **1.1 s before a part plays was soon enough to notice a silence.** Beside a link that said it was jammed, a fade then stalled fans for up to 2.5 s. The lead now follows the slack.
-- **Any path could take a long write.** Under a train's worth, it passed the shaper at once, and a path of 1.4 Mbit/s was taken for 2.2.
+- **Any path could take a long write.** Under a train's worth, it passed the shaper at once, and a path of 1.4 Mbit/s was taken for 2.2. With a floor of one train that still happened on 3 evenings of 200, and with two for a path that has shown its limit, on none.
 - **A hung edge needed more statuses.** See [N-supply-13](bugs/n-supply-13-overloaded-edge-hangs.md).
 
 ## What stands in the way

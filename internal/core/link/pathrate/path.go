@@ -195,9 +195,9 @@ func (p *Path) Room() int {
 func (p *Path) Left() int { return max(0, p.mostUnsent()-p.waiting()) }
 
 // LeftFor is the same for a socket that may hold so much of the path's time. It is 0 if that is under a train, which passes
-// at once and would make the path seem faster.
+// at once and would make the path seem faster. One that has ever shown its limit may be overrated just so, and needs the longest train.
 func (p *Path) LeftFor(lasting time.Duration) int {
-	if p.kbps.Bytes(lasting) < trainBytes {
+	if bytes := p.kbps.Bytes(lasting); bytes < trainBytes || p.limitedUntil > 0 && bytes < 2*trainBytes {
 		return 0
 	}
 	return min(p.kbps.Bytes(lasting), mostUnsentBytes) - p.waiting()
