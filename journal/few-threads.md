@@ -1,6 +1,6 @@
 # The edge's process: pages, records and threads
 
-**The aim** was 0.30 cores for each Gbit/s in the full hall, from 0.58. **It is missed.** With these changes and the link's visits, short evenings of the full hall cost 0.47 and 0.53 on wires and 0.51 on Wi-Fi, on a host that withheld three or four cores.
+**The aim** was 0.30 cores for each Gbit/s in the full hall, from 0.58. **It is missed.** With these changes and [the link's visits](visits.md), short evenings of the full hall cost 0.47 and 0.53 on wires and 0.51 on Wi-Fi, on a host that withheld three or four cores.
 
 ## How it was measured
 
@@ -32,6 +32,20 @@ All together, with the visits, on one edge. Each pair ran in turn on a busy host
 
 The crowd's cost, which none of this touches, was a ninth lower in the first row's second run, so that much of the gain is the host's. With loss the runner took 0.17 more.
 The longer waits are stalls just after a start, and came with phones that land at the feed's delay: the first row waited 0.086 s at `a1dcd778`. With the edges at 50% the wait was 0.28 and 0.43 s, against 1.2.
+
+At `171a5eb4` the phones' landing had been mended, and the host was quieter. One run each, unless there are two figures:
+
+| | Cost | Wait p99, s | `87df73d2`, in turn |
+|---|---|---|---|
+| 1,350 seats | 0.354, and 1.0 cores at the peak | 0.097 | 0.485, and 1.44; 0.109 s. Its crowd took 8% more |
+| 1,125 seats on radios | 0.415 | 0.13 | |
+| 0.5% loss | 0.99 | **0.49** | 0.33 s, above |
+| Three edges, one killed at a goal | 0.527 | 0.17 | |
+| Edges at 50% | | 0.28 | |
+| A reset | | **1.25**, 0.35, at quality 0.73 and 0.77 | 1.10 s at 0.72 |
+| A reset, with edges at 70% | | 0.97 | 2.1 s, earlier |
+
+The longer wait under loss is not traced.
 
 ## The regression
 
