@@ -56,6 +56,9 @@ The quarter for a dead radio's link cost this bench 0.24 s, since its crowd spre
 
 The last is within the noise. It is kept since the estimate was plainly wrong.
 
+Last, the equal share got half of the tenth to spare that promise 5 has. On a radio that is exactly full, strong phones then waited 0.62 s and not 0.87. All of it gave 0.42 s, but kept a covered weak phone waiting once in 8 runs of Near.
+The evenings below ran before that. On the last build of the day, which has many other changes, Near is back at 1.2 s on 8 seeds, and Overfull has 3 breaches. The cause was not traced.
+
 ## Whole evenings
 
 No rule was chosen on the seeds from 11 on. Those of 11 to 13 ran before the rule on leaving a segment, and before links served by the visit.
@@ -92,6 +95,7 @@ These were a few lines each, and were not committed.
 | An equal share of the usual time, with no allowance for roamers | 6 of 8 gatherings broke promise 5. |
 | Deferral with no plan in force | Watchers waited for roamers who had come later. |
 | Asking the other link with no plan in force | Watchers of full links stalled. |
+| Roamers yielding more, or the queue widening sooner, in a gathering | No gain. About one gathering in 200 still stalls a watcher for over a second, while unlocated roamers take half of the air. |
 | Holding a slow wire's rate until its queue has drained | No gain. |
 | Dropping a path's blind guess at its first or second sample | No gain on cellular. |
 

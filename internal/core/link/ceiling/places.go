@@ -71,10 +71,12 @@ func (c *Controller) deferral(now, inHand time.Duration, most plan.Air) (d sched
 	}
 	most = min(most, plan.Air(float64(usual)/weight))
 	d = schedule.Deferral{Unsettled: within(most), Settled: within(most + c.crowd.roamersAir)} // what roamers took will be free again
-	fair := usual + c.crowd.roamersAir
-	if c.crowd.intrudesOn > 0 {
+	fair := usual*20/21 + c.crowd.roamersAir                                                   // promise 5 wants a tenth to spare, and the usual time may be underrated by half of that
+	if places := c.crowd.places; c.crowd.intrudesOn > 0 {
 		usual = usual * c.crowd.intrudesOn / intruders
 		fair = usual
+	} else if len(places) > 0 && places[len(places)-1].costs*plan.Air(len(places)) > fair { // none is covered, so there is nobody to give way to
+		return d
 	}
 	aim := time.Duration((1 - deferringLack) * float64(c.scheduler.LiveDelay))
 	refills := within(plan.Air(float64(min(c.estimator.Radio.Carries(), usual)) * (1 + float64(inHand-aim)/float64(plan.SegmentTime)) / weight))
