@@ -66,6 +66,7 @@ fans began with 0.25 s in hand, where they had 0.55. A hall that fills in 6 s at
 | **And on the three lowest while it has under two thirds of its aim, and its links have a queue** | A hall that fills in 4 s at the default delay: no stalls, and its first 10 s at a quality of 0.70, not 0.63. A quiet hall lost 0.01. |
 | **On the lowest rung, catch up only with three quarters in hand** | Strong phones in a heavy scene waited 0.20 s, and not 0.30. |
 | **With no plan, seniors go first only within 0.4 s while the places fit and are exact** | They had kept 0.8 to 1.6 s while the last eight fans ran dry. |
+| **A full wire tells a newcomer at its tap that it has no place** | Its phone had taken 50 ms of silence for a hung edge, and been served by another as a guest. Eight of them took 0.35 s from every watcher. On radios two pinned halls that had passed then failed, and the rate over many networks was not measured, so it is for wires only. There, in a rush, phones that do have places still leave for want of an answer. |
 | No landing while a link's slack is short | A sixth of ordinary taps see as little. Those who did not land had picture left out later, and waited 1.43 s on a full radio, and not 1.03. |
 | A budget of 4% of a link's time for newcomers' hidden bytes (`b367b0a7`) | It halves the fast hall's stalls again. The overfull halls failed 11 of 36 runs, and not 13, and once 18 of 24, and not 16. Not worth a field in every status. |
 | Give back what was hidden by playing slowly | The full radio's wait went from 1.0 to 1.85 s. |
