@@ -56,3 +56,5 @@ Each who has come now counts whole (`TestNoRoomIsKeptForAWatcherWhoHasCome`). Th
 **Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
 
 **Tests.** `TestAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
+
+Since a full wire [tells newcomers at their tap that it has no place](../on-schedule.md#links-with-nothing-to-spare), its test passes and is no longer marked. It still fails on one of six other networks.

@@ -205,9 +205,6 @@ func cutOffSender(t *testing.T, s *scenario.Scenario, step int, width plan.Kbps)
 
 func TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T52-1", "a watcher stalls") {
-		return
-	}
 	for step := range 8 {
 		for _, g := range cutOffSender(t, crowded(1, 24, 60, 9), step, 1) {
 			if g.Viewer < 24 && g.ToS > 25 {
