@@ -529,11 +529,17 @@ func (g *Gateway) cameraParts(r *http.Request) iter.Seq2[placed, error] {
 	if !piece.IsPart {
 		return v.parts(r.Context(), s)
 	}
-	part, over, _ := v.part(r.Context(), s, piece.Index) // fails only if the player has gone
-	if over {
+	run := v.listedPart(r.Context(), s, piece.Index)
+	if len(run) == 0 {
 		return nil
 	}
-	return func(yield func(placed, error) bool) { yield(part, nil) }
+	return func(yield func(placed, error) bool) {
+		for _, part := range run {
+			if !yield(part, nil) {
+				return
+			}
+		}
+	}
 }
 
 // gone tells whether an edge has called a camera's take withdrawn, while none had it. Only that answer is kept, since any other may change.

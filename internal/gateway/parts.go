@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/hls"
@@ -51,14 +52,19 @@ func (v *viewing) listParts(now time.Time) (m hls.Media, growsIn time.Duration) 
 	m = hls.Media{First: v.first, Shift: v.base, Cadence: finest, Suffix: ".ts", Ended: v.ended, FromStart: true}
 	for i, s := range v.segments[:v.begun] {
 		var parts []hls.Part
-		for _, p := range s.parts {
-			if early := p.plays.Sub(now.Add(listedAhead)); early > 0 && i > 0 && !v.ended {
+		for run := range slices.Chunk(s.parts, v.perListed()) {
+			if early := run[0].plays.Sub(now.Add(listedAhead)); early > 0 && i > 0 && !v.ended {
 				growsIn = early
 				break
+			} else if len(run) < v.perListed() && !s.whole && !v.ended {
+				break
 			}
-			length := p.Cadence.PartTime()
-			parts, m.PartTarget = append(parts, hls.Part{Duration: length, Independent: p.Index == 0}), max(m.PartTarget, length)
-			m.Start += min(max(now.Sub(p.plays), 0), length)
+			part := hls.Part{Independent: run[0].Index == 0}
+			for _, p := range run {
+				part.Duration += p.Cadence.PartTime()
+				m.Start += min(max(now.Sub(p.plays), 0), p.Cadence.PartTime())
+			}
+			parts, m.PartTarget = append(parts, part), max(m.PartTarget, part.Duration)
 		}
 		if m.Parts = append(m.Parts, parts); growsIn > 0 || !s.whole && !v.ended {
 			m.Begun = len(parts)
@@ -70,4 +76,28 @@ func (v *viewing) listParts(now time.Time) (m hls.Media, growsIn time.Duration) 
 		m.HoldBack = max(min(v.delay, listedAhead), 3*m.PartTarget)
 	}
 	return m, growsIn
+}
+
+// perListed is how many parts are listed as one. A player loads a rendition's one after the other, each by way of an edge, and cannot keep up with
+// short ones. It needs the lock.
+func (v *viewing) perListed() int {
+	if hls.HasChoice(v.sides) {
+		return v.cadence.PerPosition()
+	}
+	return 1
+}
+
+// listedPart waits for the parts that are listed as one. There are none if the segment ends before them.
+func (v *viewing) listedPart(ctx context.Context, s *segment, index int) (run []placed) {
+	v.mu.Lock()
+	count := v.perListed()
+	v.mu.Unlock()
+	for i := range count {
+		part, over, _ := v.part(ctx, s, index*count+i) // fails only if the player has gone
+		if over {
+			break
+		}
+		run = append(run, part)
+	}
+	return run
 }

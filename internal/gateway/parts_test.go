@@ -119,3 +119,16 @@ func TestListedPartsHaveTheirOwnLengthsAndKeyFrames(t *testing.T) {
 	playlist, _ := v.listParts(time.Now())
 	wantLines(t, playlist, "PART-TARGET=0.2", `0.2,URI="0.1.ts"`, `0.1,URI="0.2.ts",INDEPENDENT=YES`, `0.1,URI="0.3.ts"`)
 }
+
+func TestShortPartsAreListedSeveralToOneIfThereIsAChoiceOfTracks(t *testing.T) {
+	c := &camera{viewing: newViewing(1, "main")}
+	c.reach(media.Header{Cadence: 40, Sides: media.TracksOf(media.FirstSound, media.FirstCaptions)})
+	for index := range 11 {
+		c.add(&media.Header{Cadence: 40, Index: index}, fmt.Append(nil, index), playout{plays: time.Now()})
+	}
+	playlist, _ := c.listParts(time.Now())
+	wantLines(t, playlist, "PART-TARGET=0.2", `0.2,URI="0.1.ts"`, `PRELOAD-HINT:TYPE=PART,URI="0.2.ts"`)
+	if answer, _ := c.get("0.1.ts", ""); answer.Body.String() != "4567" {
+		t.Errorf("the second has the parts %s", answer.Body)
+	}
+}

@@ -60,6 +60,7 @@ type viewing struct {
 	ready, replay, ended bool
 	// sides are those of its first part, once it is sided. They settle which kind of playlist its address gives, which a player cannot see change.
 	sides   media.Tracks
+	cadence media.Cadence // likewise
 	sided   bool
 	missing bool      // no link has its replay any more
 	stopped bool      // it gets no more parts, though its feed may go on
@@ -159,7 +160,7 @@ func (v *viewing) reach(h media.Header) {
 			return
 		}
 		if !v.sided {
-			v.sided, v.sides = true, h.Sides
+			v.sided, v.sides, v.cadence = true, h.Sides, h.Cadence
 		}
 		if h.Length > 0 && v.length == 0 {
 			v.startAt(0, 0)
