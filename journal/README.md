@@ -61,6 +61,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Seeks, slow motion and angles](seeking.md): all are a tap with a start and a speed, and what starting between key frames costs.
 - [Clients on edges](clients-on-edges.md): which requests are redirected, how steering renames a player, and whose word on an edge counts.
 - [The doors](doors.md): edges sign tickets for viewers of their own, and what the rush costs.
+- [Screens near the camera](screens-near-the-camera.md): the element keeps to each part's time, the gateway serves parts, and angles divide one grant. It replaces the rule for speed in the last.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone, and the link picks its rung.
 - [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work. That driver is replaced by [the tick](link-tick.md).
 - [A link that runs on a tick](link-tick.md): no goroutine for a phone, where the processor time still goes, and BBR on a real kernel.
