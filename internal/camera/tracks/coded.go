@@ -35,6 +35,7 @@ type Coded struct {
 //
 // Nothing there marks a picture's end but the start of the next. Yet a muxer stuffs only the last packet of a PES, and nearly all give each
 // picture one. So once a track has shown that of some pictures, and for as long as it never shows otherwise, a stuffed packet ends one.
+// A muxer may split only what is large, so a picture that is longer than any so far still waits for the next.
 type assembler struct {
 	give   func(_ Coded, bytes []byte, lost bool) error // which gets no Units, and may keep the bytes
 	tracks map[uint16]*assembly
@@ -51,6 +52,7 @@ type assembly struct {
 	stuffed           bool // likewise
 	full              bool // its PES is as long as one can say that it is, so the picture may go on in another
 	ends              int  // how many stuffed packets have ended a picture. It is negative once one has not.
+	longest           int  // of the pictures that have been given up
 }
 
 // list says which tracks to gather.
@@ -95,7 +97,7 @@ func (a *assembler) take(p packet) (_ *assembly, err error) {
 
 // settle gives up the picture that the packet which was taken last has ended, if it has.
 func (a *assembler) settle(t *assembly) error {
-	if t == nil || !t.stuffed || t.ends < provenEnds {
+	if t == nil || !t.stuffed || t.ends < provenEnds || len(t.pes) > t.longest {
 		return nil
 	}
 	return a.finish(t)
@@ -106,7 +108,9 @@ func (a *assembler) finish(t *assembly) error {
 		return nil
 	}
 	bytes, lost := slices.Clone(t.pes), t.lost
-	t.pes, t.begun, t.lost = t.pes[:0], false, false
+	if t.pes, t.begun, t.lost = t.pes[:0], false, false; !lost {
+		t.longest = max(t.longest, len(bytes))
+	}
 	return a.give(t.Coded, bytes, lost)
 }
 
@@ -127,7 +131,7 @@ func unitsIn(picture []byte) (units [][]byte) {
 	return units
 }
 
-// isOnePicture tells whether some bytes begin with a unit, and have at most one that begins a picture.
+// isOnePicture tells whether some bytes begin with a unit, and have just one that begins a picture.
 func isOnePicture(codec astits.StreamType, coded []byte) bool {
 	firsts := 0
 	for unit := range startCodeUnits(coded) {
@@ -139,7 +143,7 @@ func isOnePicture(codec astits.StreamType, coded []byte) bool {
 			firsts++
 		}
 	}
-	return firsts <= 1 && bytes.HasPrefix(bytes.TrimLeft(coded, "\x00"), []byte{1})
+	return firsts == 1 && bytes.HasPrefix(bytes.TrimLeft(coded, "\x00"), []byte{1})
 }
 
 func (p packet) hasStamps() bool {

@@ -64,6 +64,7 @@ func TestAPictureEndsAtItsStuffingOnlyWhileThatHasAlwaysBeenItsEnd(t *testing.T)
 		"once it is proven":       {pesList(t, proven...), ones},
 		"a PES for each slice":    {pesList(t, slices.Repeat([]string{whole, "+" + furtherSlice}, 20)...), slices.Repeat([]int{2}, 19)},
 		"a PES that is full":      {stated, append(slices.Clone(ones), 2, 1)},
+		"a split of a large one":  {pesList(t, append(proven, whole+"x", "+xxxx"+furtherSlice, whole, whole)...), append(slices.Clone(ones), 2, 1)},
 		"a muxer that changes":    {pesList(t, append(proven, "+"+furtherSlice, whole, whole, whole)...), append(slices.Clone(ones), 0, 1)},
 		"a whole picture is lost": {slices.Delete(lossy, len(proven), len(proven)+1), append(slices.Clone(ones), 0, 1)},
 	} {
@@ -79,6 +80,7 @@ func TestLivePicturesGoWholeUnlessAPESIsNotOnePicture(t *testing.T) {
 		"mpegts 1 2":              {"+" + sps + firstSlice + "<1>", "+" + firstSlice + "<2>"},
 		"matroska 1 mpegts 2 3 4": {sps + firstSlice + "<1>", firstSlice + "<2>", "+" + firstSlice + "<3>", firstSlice + "<4>"},
 		"mpegts 1 2 3":            {sps + firstSlice + "<1>", "+" + firstSlice + "<2>", firstSlice + "<3>"},
+		"mpegts 1 2 3 4":          {sps + "<1>", firstSlice + "<2>", furtherSlice + "<3>", firstSlice + "<4>"},
 		"matroska 1 mpegts 2 3":   {sps + firstSlice + "<1>", "<2>" + firstSlice, firstSlice + "<3>"},
 	} {
 		var all []*kept

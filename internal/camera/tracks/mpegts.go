@@ -204,7 +204,7 @@ func (t *transport) gathered(c Coded, coded []byte, lost bool) error {
 	return t.packet(Picture, Packet{Track: t.whole, Stamp: c.PTS, Bytes: coded})
 }
 
-// leaveToDecoder has ffmpeg find the pictures from here on, since the muxer does not begin a PES with stamps at each.
+// leaveToDecoder has ffmpeg find the pictures from here on, since the muxer does not begin a PES with stamps at each, or not only there.
 func (t *transport) leaveToDecoder() error {
 	held := t.held
 	t.whole, t.held = nil, nil
