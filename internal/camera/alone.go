@@ -18,7 +18,7 @@ import (
 // is off the air as ever, so that no fault passes for a radio.
 
 const (
-	// aloneAfter is how long a live source has to list its pictures after its first sound, since FLV and WHIP tell each track only as it begins.
+	// aloneAfter is how long a live source has to list its pictures after its first sound, since FLV with no metadata tells each track only as it begins.
 	aloneAfter = 2 * time.Second
 	// Silence fills a gap in the sound that is over leastGap, up to longestGap. A longer one is a hole in a live feed, and a jump in any other.
 	leastGap, longestGap = 30 * time.Millisecond, 500 * time.Millisecond

@@ -75,8 +75,21 @@ func TestASourceWithNoPictureIsAFeedOfSoundAlone(t *testing.T) {
 //suite:test takes=15s
 func TestSoundAloneGivesWayToAPicture(t *testing.T) {
 	t.Parallel()
-	var wasAlone bool
-	flv := ff(t, nil, "-itsoffset 8"+flashes+beeps+"-t 40 -fps_mode passthrough"+x264+"-c:a aac -f flv -")
+	if !isAloneBeforeALatePicture(t, "-flvflags no_metadata") {
+		t.Error("its sound was not on the air before")
+	}
+}
+
+//suite:test takes=15s
+func TestACameraThatAnnouncesItsPictureIsNeverSoundAlone(t *testing.T) {
+	t.Parallel()
+	if isAloneBeforeALatePicture(t, "") {
+		t.Error("its sound was on the air before")
+	}
+}
+
+func isAloneBeforeALatePicture(t *testing.T, flags string) (wasAlone bool) {
+	flv := ff(t, nil, "-itsoffset 8"+flashes+beeps+"-t 40 -fps_mode passthrough"+x264+"-c:a aac "+flags+" -f flv -")
 	// The camera holds its picture's parameters back, since FLV tells of a track with those.
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		const headerBytes, pictureTag = 13, 9
@@ -101,7 +114,6 @@ func TestSoundAloneGivesWayToAPicture(t *testing.T) {
 		wasAlone = wasAlone || isAlone(p)
 		return !isAlone(p)
 	})
-	if movieAt(t, seqs, 0, len(twoRungs)).wantInStep(t, 4, 0); !wasAlone {
-		t.Error("its sound was not on the air before")
-	}
+	movieAt(t, seqs, 0, len(twoRungs)).wantInStep(t, 4, 0)
+	return wasAlone
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
@@ -124,4 +125,20 @@ func TestACameraWithItsKeyPlaysByWHIPThoughPacketsAreLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+//suite:test takes=15s
+func TestACameraThatOffersAPictureByWHIPIsNeverSoundAlone(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "mkv", "-itsoffset 8"+flashes+beeps+"-map 0 -map 1 -map 1 -t 30 -fps_mode passthrough"+x264+"-bf 0 -bsf:v dump_extra -c:a aac")
+	airBy(t, venue.Feed{Source: "whip://127.0.0.1:PORT1"}, func(p ingest.Parcel) bool {
+		if isAlone(p) {
+			t.Error("its sound is on the air by itself")
+		}
+		return true
+	}, func(ctx context.Context, fill func(string) string) {
+		for sleep.For(ctx, restartPause) {
+			pushByWHIP(ctx, t, fill("127.0.0.1:PORT1"), testKey, file)
+		}
+	})
 }

@@ -151,7 +151,7 @@ func asFLV(next func() (rtmpMessage, error)) io.Reader {
 	return io.MultiReader(strings.NewReader(flvHeader), &messages{next: next, write: rtmpMessage.writeTags})
 }
 
-// writeTags leaves out all but video and sound. An aggregate holds tags, whose stamps count from its own at the first.
+// writeTags leaves out all but video, sound and metadata. An aggregate holds tags, whose stamps count from its own at the first.
 func (m rtmpMessage) writeTags(flv io.Writer) error {
 	const aggregate = 22
 	if m.kind != aggregate {
@@ -174,7 +174,7 @@ func (m rtmpMessage) writeTags(flv io.Writer) error {
 
 // writeTag writes a type and a size, a stamp with its top byte last, a stream of 0, the body, and its own size.
 func (m rtmpMessage) writeTag(flv io.Writer) error {
-	if m.kind != message.TypeVideo && m.kind != message.TypeAudio {
+	if m.kind != message.TypeVideo && m.kind != message.TypeAudio && m.kind != message.TypeDataAMF0 {
 		return nil
 	}
 	tag := binary.BigEndian.AppendUint32(nil, uint32(m.kind)<<24|uint32(len(m.body)))

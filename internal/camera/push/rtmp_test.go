@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -51,5 +52,12 @@ func TestEachCallOfAnRTMPSenderIsAnsweredBeforeItPublishes(t *testing.T) {
 		if got := fmt.Sprint(answers[2:]); got != want {
 			t.Errorf("after connect's result it hears %s, want %s", got, want)
 		}
+	}
+}
+
+func TestACamerasMetadataIsKept(t *testing.T) {
+	var flv strings.Builder
+	if err := (rtmpMessage{kind: message.TypeDataAMF0, body: []byte("videocodecid")}).writeTags(&flv); err != nil || !strings.Contains(flv.String(), "videocodecid") {
+		t.Errorf("got %q: %v", flv.String(), err)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	topOfStamp      = 7 // in a tag's header
 	soundTag        = 8
 	pictureTag      = 9
+	scriptTag       = 18
 	vp6WithAlpha    = "VP6 with alpha"
 )
 
@@ -57,6 +58,9 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		tag = slices.Grow(tag[:0], length)[:length]
 		if _, err := io.ReadFull(in, tag); err != nil {
 			return err
+		}
+		if tag[0] == scriptTag && out.Pictured != nil && bytes.Contains(tag, []byte("videocodecid")) {
+			out.Pictured()
 		}
 		kind, ok := kindOfTag(tag[0])
 		if !ok || size == 0 || kind == Sound && out.Sound > 1 {

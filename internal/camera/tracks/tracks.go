@@ -71,7 +71,7 @@ type Splitter struct {
 	// Sound is the number of the programme's sound that is wanted, counted from 1. Zero is the first.
 	Sound int
 	Open  Open
-	// SoundAlone takes the sound of MPEG-TS that lists nothing which could be a picture. Pictured is called whenever that lists one.
+	// SoundAlone takes the sound of MPEG-TS that lists nothing which could be a picture. Pictured is called whenever that, or FLV's metadata, lists one.
 	SoundAlone bool
 	Pictured   func()
 	// Live has the pictures of H.264, HEVC and MPEG-2 in MPEG-TS handed on whole, as packets are. ffmpeg would hold two more back to find their ends.

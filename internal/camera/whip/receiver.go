@@ -83,6 +83,11 @@ func (r *receiver) receive(ctx context.Context, session *depacket.Session) (err 
 		*depacket.Track
 		reorderer
 	}
+	for _, offered := range r.peer.GetTransceivers() {
+		if offered.Kind() == webrtc.RTPCodecTypeVideo && offered.Direction() == webrtc.RTPTransceiverDirectionRecvonly {
+			session.Pictured()
+		}
+	}
 	tracks := map[*webrtc.TrackRemote]*track{}
 	for silence := time.NewTimer(stall.Time); err == nil; {
 		var a arrival
