@@ -90,9 +90,7 @@ type edge struct {
 
 // Run runs an edge until ctx ends and it has drained.
 func Run(ctx context.Context, n *node.Node) error {
-	if n.Topology().Carried(n.Keys.Identity().Edge) >= hugePagesFrom {
-		go provideHugePages(ctx, adviseHugePages())
-	}
+	useHugePages(ctx, n.Topology().Carried(n.Keys.Identity().Edge))
 	var players *hlsserver.Server
 	var programme *discovery.Server
 	started, workers := time.Now(), workersFor(n)

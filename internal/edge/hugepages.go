@@ -25,6 +25,20 @@ const (
 	readyBytes = 32 << 20
 )
 
+// hasAddressesToSpare tells whether the process may map that heap, and as much again for the rest. Go ends one whose own mapping is refused,
+// as it is under ulimit -v or -d, with strict overcommit, or on a machine that has less memory.
+func hasAddressesToSpare() bool {
+	room, err := unix.Mmap(-1, 0, 2*hugeHeapBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	return err == nil && unix.Munmap(room) == nil
+}
+
+// useHugePages has the heap grow into them, if they are worth it for some load.
+func useHugePages(ctx context.Context, load plan.Kbps) {
+	if load >= hugePagesFrom && hasAddressesToSpare() {
+		go provideHugePages(ctx, adviseHugePages())
+	}
+}
+
 // adviseHugePages returns the addresses that the heap will grow into, from the lowest. Go maps its heap piece by piece, and advice holds
 // only for what is mapped. So this makes one large object that it never touches, advises that, and frees it for all that follow.
 func adviseHugePages() (start uintptr) {
