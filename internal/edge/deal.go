@@ -76,5 +76,6 @@ func (e *edge) move(from, to *worker, ids []plan.LinkID) {
 				}
 			}
 		})
+		to.settle() // it may have taken in a new venue file that the other had not
 	})
 }

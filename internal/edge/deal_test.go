@@ -10,6 +10,8 @@ import (
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 func TestPhonesGetTheirBytesWhileTheirLinkChangesWorker(t *testing.T) {
@@ -88,4 +90,31 @@ func TestAWorkerThatIsHeldUpKeepsNoOtherFromAPlan(t *testing.T) {
 	if e.Report(&b, coreedge.Rosters{}); len(b.Links) != 1 {
 		t.Errorf("the batch has %d links", len(b.Links))
 	}
+}
+
+func TestALinkThatChangesWorkerDuringAReloadGetsItsNewRate(t *testing.T) {
+	dir := t.TempDir()
+	n := benchNodeIn(t, dir)
+	lower := *n.Venue()
+	lower.Links = []venue.Link{{Name: "L0", Kbps: 5000, Public: "localhost:4"}}
+	if _, err := node.Init(&lower, dir); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		l := newOwnLinkOf(n, time.Now(), &oneSegment{}, 2)
+		if err := n.Reload(); err != nil {
+			t.Fatal(err)
+		}
+		from, to := l.workers[0], l.workers[1]
+		to.settle() // its tick has come first
+		l.move(from, to, []plan.LinkID{l.id})
+		from.settle()
+		for range 3 {
+			time.Sleep(plan.Slot)
+			to.tick()
+		}
+		if declared := l.state().DeclaredKbps; declared > 5000 {
+			t.Errorf("it declares %d kbit/s", declared)
+		}
+	})
 }
