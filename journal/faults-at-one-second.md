@@ -80,6 +80,20 @@ No rule was chosen on the seeds from 11 on. Those of 11 to 13 ran before the rul
 Two drills had 150 phones at 1 s, a dead radio, roams and a cut edge, on four cores of a busy host. At a third of the rates, the struck waited 0.35 s, against 0.38 s before, and both builds kept every promise.
 At full rates the cores could not keep up, and both broke promise 5 with low rungs: 0.9 s against 4.1 s. So the drills show no harm, and not the gain. No radio in them was overfull.
 
+## Roamers who lose no packet
+
+About one gathering in 200 stalled a watcher for over a second, while roamers who had yet to be located took half of the air at high rungs. Their last links should have seen them queue elsewhere, but that took a wait of 192 ms, which a crowded radio seldom has.
+
+| A path is taken to have roamed at a wait of | 60 gatherings: steady waits over 0.5 s | All over 0.5 s | Segments two rungs under | Breaches on 6 busy evenings with no roam |
+|---|---|---|---|---|
+| Eight times the usual one, and 192 ms | 12 | 482 | 13 | 0 |
+| Twice the usual one, and 48 ms | 0 | 246 | 20 | 3 |
+| Four times, and 48 ms. It also lowers a phone whose round trip has only risen to 100 ms | 3 | 332 | 12 | 0 |
+| Four times, and 96 ms. So does this | 4 | 334 | 8 | 1 |
+| Eight times, and 48 ms | 18 | 430 | 10 | 0 |
+
+It is now five times, and 120 ms.
+
 ## Promise 1
 
 On the way a pinned evening sent 0.2% over the shared budget. A sender that was cut off from the controllers had gone on beside its successor until it heard that one's claim, and then spent a guest's whole part of the fifth slot too.
@@ -95,7 +109,7 @@ These were a few lines each, and were not committed.
 | An equal share of the usual time, with no allowance for roamers | 6 of 8 gatherings broke promise 5. |
 | Deferral with no plan in force | Watchers waited for roamers who had come later. |
 | Asking the other link with no plan in force | Watchers of full links stalled. |
-| Roamers yielding more, or the queue widening sooner, in a gathering | No gain. About one gathering in 200 still stalls a watcher for over a second, while unlocated roamers take half of the air. |
+| Roamers yielding more, or the queue widening sooner, in a gathering | No gain. |
 | Holding a slow wire's rate until its queue has drained | No gain. |
 | Dropping a path's blind guess at its first or second sample | No gain on cellular. |
 

@@ -183,11 +183,11 @@ func (p *Path) learnSolo(now time.Duration, reading pathrate.Reading, arrived in
 	p.burst.polledAt = now
 }
 
-// QueuedElsewhere tells whether its packets wait in a queue that this radio does not explain: four times as long as is late here,
+// QueuedElsewhere tells whether its packets wait in a queue that this radio does not explain: over twice as long as is late here,
 // although they take little of its time. A roam need lose no packet, and that is then its only sign. Until the locator tells of it,
 // all that the path is sent takes turns from the fans of another radio.
 func (p *Path) QueuedElsewhere() bool {
-	return p.flow.Late() && p.link.window.Late((p.RTT-p.rate.RoundTrip())/4) && p.rate.Kbps() < p.SoloKbps()/10
+	return p.flow.Late() && p.link.window.Late((p.RTT-p.rate.RoundTrip())*2/5) && p.rate.Kbps() < p.SoloKbps()/10
 }
 
 // Doubtful tells whether its last poll calls for a Review.
