@@ -91,8 +91,9 @@ About one gathering in 200 stalled a watcher for over a second, while roamers wh
 | Four times, and 48 ms. It also lowers a phone whose round trip has only risen to 100 ms | 3 | 332 | 12 | 0 |
 | Four times, and 96 ms. So does this | 4 | 334 | 8 | 1 |
 | Eight times, and 48 ms | 18 | 430 | 10 | 0 |
+| **Five times, and 120 ms** | 4 | 360 | 12 | 1 |
 
-It is now five times, and 120 ms.
+That one is a segment at the lowest rung, for a phone that had not moved. Eight more busy evenings had none. It is the price of the rule.
 
 ## Promise 1
 
