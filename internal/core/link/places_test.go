@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -120,5 +121,33 @@ func TestASilentEdgesFansWhoHaveFollowedCountOnce(t *testing.T) {
 	newcomer := b.arrive(fans, plan.Starting)
 	if b.wait(time.Second); newcomer.waits() {
 		t.Error("a newcomer waits on a link with room")
+	}
+}
+
+// An edge's workers do not wait for each other, so the old link may tick before the new one has the path.
+func TestALinkWritesNoMoreToAPhoneThatRoamsAsItTaps(t *testing.T) {
+	t.Parallel()
+	from, to := newBench(t), newBench(t)
+	places := int(benchKbps / ladder[0])
+	from.govern(places, 0)
+	from.grants = append(from.grants, plan.Grant{Viewer: 999, Waiting: true})
+	for id := range plan.ViewerID(places) {
+		from.arrive(id, plan.Playing)
+	}
+	from.wait(time.Second)
+	to.wait(from.now)
+	stays, roams := from.open(1000), from.open(1001)
+	from.wait(link.TickEvery)
+	stays.tap("main", 0)
+	roams.tap("main", 0)
+	from.Release(roams.path)
+	released := from.now
+	if from.wait(link.TickEvery); stays.heardAt == released || !stays.waits() || roams.heardAt > released {
+		t.Errorf("after %v, the phone that stays is written to at %v, and the other at %v", released, stays.heardAt, roams.heardAt)
+	}
+	roams.bench = to
+	to.Adopt(to.now, roams.path)
+	if to.wait(time.Second); roams.video == 0 {
+		t.Error("its new link sends it no video")
 	}
 }

@@ -20,7 +20,8 @@ func (p *Path) Viewer() plan.ViewerID { return p.viewer.Seat.ID() }
 func (l *Link) Release(p *Path) {
 	l.detach(p)
 	p.station = l.releaseStation(p.viewer)
-	l.greeted = slices.DeleteFunc(l.greeted, func(other *Path) bool { return other == p })
+	is := func(other *Path) bool { return other == p }
+	l.greeted, l.tapped = slices.DeleteFunc(l.greeted, is), slices.DeleteFunc(l.tapped, is)
 	l.challenges.release(p)
 	if v, left := p.viewer, p.sched.Rate.Leave(); v.measured == &p.sched.Rate {
 		v.measured = left // for the grant that the link still holds
