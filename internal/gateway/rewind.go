@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // A camera's playlist with ?back=SECONDS is the same stream, so much later. HLS has no way to go back in a live playlist whose
@@ -39,12 +44,12 @@ func (g *Gateway) watchFor(ctx context.Context, r *http.Request, back time.Durat
 	if _, replay, _ := live.state(); replay || unready != nil {
 		return live, nil //nolint:nilerr // the caller asks for the playlist too
 	}
+	takes := g.datedTakes(ctx, feed)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.current == live && live.back == 0 { // or another request got here first
-		cue := g.viewer.Showing()
-		cue.At, cue.Live = max(0, cue.At-back).Truncate(plan.SegmentTime), false
-		v := newViewing(g.viewer.Seek(feed, cue), feed)
+		opened := trust.ClaimedRights(g.ticket).OpenedAt(time.Now(), media.ParseID(feed).Feed)
+		v := newViewing(g.viewer.Seek(feed, rewound(g.viewer.Showing(), back, takes, opened)), feed)
 		v.back = back
 		g.replace(v)
 	}
@@ -52,6 +57,40 @@ func (g *Gateway) watchFor(ctx context.Context, r *http.Request, back time.Durat
 		return g.current, nil
 	}
 	return live, nil
+}
+
+// datedTakes lists those of a camera that can be sought, the newest first. It is empty if no edge answers soon.
+func (g *Gateway) datedTakes(ctx context.Context, feed string) (takes []discovery.Feed) {
+	ctx, cancel := context.WithTimeout(ctx, othersWithin)
+	defer cancel()
+	programme, _ := g.Programme(ctx)
+	for _, f := range programme.Feeds {
+		if f.Dates = f.Dates.Merge(f.Provisional); f.Has(feed) {
+			if takes = append(takes, f); media.ParseID(feed).Take == 0 {
+				takes = append(takes, f.Before...)
+			}
+		}
+	}
+	return slices.DeleteFunc(takes, func(f discovery.Feed) bool { return len(f.Dates) == 0 })
+}
+
+// rewound is the key frame so long before a cue, which may be in an earlier take. It is never from before the ticket opened the camera,
+// since an edge would neither send that nor say why.
+func rewound(cue viewer.Cue, back time.Duration, takes []discovery.Feed, opened media.Instant) viewer.Cue {
+	var shown media.Instant
+	if i := slices.IndexFunc(takes, func(f discovery.Feed) bool { return f.Take == cue.Take }); i >= 0 {
+		shown, takes = takes[i].Dates.FilmedAt(cue.At), takes[i:]
+	}
+	if cue.At -= back; shown != 0 {
+		sought := min(shown, max(shown.Add(-back), opened.Add(plan.SegmentTime)))
+		for i, f := range takes {
+			if i == 0 || sought < f.Dates.FilmedAt(time.Duration(f.EndMs-1)*time.Millisecond) {
+				cue.Take, cue.At = f.Take, f.Dates.MediaTime(sought)
+			}
+		}
+	}
+	cue.At, cue.Live = max(0, cue.At).Truncate(plan.SegmentTime), false
+	return cue
 }
 
 // stillRewound gives the viewing of a feed if that is rewound as far as is wanted, and ends it if it is rewound otherwise.

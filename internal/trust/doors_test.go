@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/rights"
 )
 
 // openVenue has the keys of three edges and of a controller.
@@ -144,5 +145,14 @@ func TestEachNumberThatTheStatusShowsIsOfTheSameTicket(t *testing.T) {
 		if edges := []plan.EdgeID{2, 3}; !SameTicket(named, shown, edges) || !SameTicket(shown, named, edges) || SameTicket(named-1, shown, edges) {
 			t.Errorf("%d is not of that barcode's ticket alone", shown)
 		}
+	}
+}
+
+func TestAHolderCanReadWhatItsTicketOpens(t *testing.T) {
+	a, _ := openVenue(t)
+	grant := rights.Grant{Feed: "tunnel", From: 1935427500}
+	ticket, err := a.Ticket("box-12", time.Hour, grant)
+	if got := ClaimedRights(ticket); err != nil || len(got) != 1 || got[0] != grant || ClaimedRights("forged") != nil {
+		t.Errorf("it opens %+v: %v", got, err)
 	}
 }

@@ -167,6 +167,15 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	return pass, nil
 }
 
+// ClaimedRights is what a ticket says that it opens. It checks nothing, and so is only for the ticket's holder.
+func ClaimedRights(ticket string) rights.Set {
+	var claims ticketClaims
+	_, token := proto.SplitTicket(ticket)
+	signed, _ := proto.SplitToken(token)
+	_, _, _ = jwt.NewParser().ParseUnverified(signed, &claims) // an edge says what is wrong with it
+	return claims.Feeds
+}
+
 // checkJWT fills in claims, and the pass's signer or door.
 func (k *Keys) checkJWT(token string, now time.Time, claims *ticketClaims) (pass Pass, err error) {
 	parser := jwt.NewParser(jwt.WithValidMethods(TicketAlgorithms), jwt.WithAudience(ticketAudience),

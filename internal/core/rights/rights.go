@@ -128,6 +128,22 @@ func (g Grant) spans(from, to media.Instant) bool {
 	return media.Instant(1000*g.From) <= from && (g.Until == 0 || to <= media.Instant(1000*g.Until))
 }
 
+// OpenedAt is from when on the footage of a camera that is open now may be watched. A grant that names it goes before All, since it may be restricted.
+func (s Set) OpenedAt(now time.Time, camera string) media.Instant {
+	for _, feed := range []string{camera, All} {
+		var starts []int64
+		for _, g := range s {
+			if at := media.InstantOf(now); g.Feed == feed && g.spans(at, at+1) {
+				starts = append(starts, g.From)
+			}
+		}
+		if starts != nil {
+			return media.Instant(1000 * slices.Min(starts))
+		}
+	}
+	return 0
+}
+
 // NextChange is the first time after now at which a grant begins or ends. It is zero if there is none.
 func (s Set) NextChange(now time.Time) (next time.Time) {
 	for _, g := range s {
