@@ -112,10 +112,9 @@ func TestANewRateGoesOnlyToTheEdgesThatAskForItsRadioAndARoamToAll(t *testing.T)
 		}
 		return nil
 	})
-	phone.Radio, phone.Since = "L2", time.Now()
-	if atSender, atOther := tell(20_000); atSender != 20_000 || atOther != 20_000 {
-		t.Errorf("after a roam to a radio for which neither asks, they have %d and %d", atSender, atOther)
-	}
+	phone.Radio, phone.Since, phone.Kbps = "L2", time.Now(), 20_000 // neither asks for that radio
+	rig.Must(t, client.Tell(t.Context(), []locations.Station{phone}))
+	rig.Eventually(t, func() error { return errors.Join(wantRate(sender, phone), wantRate(other, phone)) })
 }
 
 func wantRate(edge rig.Locations, s locations.Station) error {
