@@ -71,7 +71,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
 	mux.Handle("POST "+ingest.LogPath, trust.Only(o.answer(func(*catalog.Catalog) bool { return true }, o.serveLog), trust.Controller))
-	mux.Handle(witness.Route, trust.Only(o.afterVideo(witness.Open(o.node.DataDir)), trust.Controller))
+	mux.Handle(witness.Route, trust.Only(witness.Open(o.node.DataDir), trust.Controller))
 	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ingest.ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
 		mux.ServeHTTP(w, r)

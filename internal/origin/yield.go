@@ -30,12 +30,12 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 	}
 }
 
-// pollRest is how long a poll waits at an origin that has no time for its cameras. Other nodes poll it some 25 times a second, which is
-// as much work as the lowest rungs of six cameras, and each asks again only once it is answered. A controller still hears that answer in time.
+// pollRest is how long a poll waits at an origin that has no time for its cameras. Polls can be as much work as
+// the lowest rungs, and each node asks again only once it is answered. A controller still hears that answer in time.
 // One that is tired is late for those anyway, and rests twice as long.
 const pollRest = 375 * time.Millisecond
 
-// afterVideo holds up those calls that ask for something and bring nothing.
+// afterVideo holds up those calls that ask for something and bring nothing. A witness's are not among them, since a drain is confirmed by reads.
 func (o *origin) afterVideo(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if 0 <= r.ContentLength && r.ContentLength <= int64(len("null")) && o.node.Strained() && o.short() {
