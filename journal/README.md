@@ -176,6 +176,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The check of players, the console and reports for v0.6.0](check-of-v0.6.0-screens.md): sound in step in each client, four finds, and the tests that changed.
 - [The check of video in for v0.6.0](check-of-v0.6.0-video-in.md): real senders, slow origins, four finds, and the tests that changed.
 - [The check of encoders for v0.6.0](check-of-v0.6.0-encoders.md): pass-through, RTSP, WHIP and the standby with real senders, seven finds, and the tests that changed.
+- [The check of cameras and origins for v0.6.0](check-of-v0.6.0-camera.md): short parts under faults, other muxers, four finds, and the tests that changed.
 - [The check of changed tests for v0.6.0](check-of-v0.6.0-tests.md): the link's, the drill's, eight marked simulations, and those that are gone.
 - [The check of drains and revocations for v0.6.0](check-of-v0.6.0-control.md): an upgrade, random faults, two finds with no majority, and the tests that changed.
 - [The check of levels, rooms and shards for v0.6.0](check-of-v0.6.0-rooms.md): two drills, an old store, reloads, three finds, and the checks that changed.
