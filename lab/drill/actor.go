@@ -97,8 +97,8 @@ func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
 }
 
 // kbpsPerThread is well under what one core sends, with TLS and the shaping that is done in its system calls. A lossy link's short
-// trains cost lossyCost times as much.
-const kbpsPerThread, lossyCost = 1_000_000, 3
+// trains cost lossyCost times as much. In a thinned hall the time goes by the viewer instead.
+const kbpsPerThread, lossyCost, viewersPerThread = 1_000_000, 3, 600
 
 // threadsOf is enough for an edge's own link, or for its part of all the links once another edge has failed.
 func (h *Hall) threadsOf(edge plan.EdgeID) int {
@@ -112,7 +112,8 @@ func (h *Hall) threadsOf(edge plan.EdgeID) int {
 			load += kbps / plan.Kbps(max(1, s.Edges-1))
 		}
 	}
-	return cmp.Or(h.EdgeThreads, 1+int(load/kbpsPerThread))
+	viewers := len(s.Viewers) / max(1, len(s.EdgeNames())-1)
+	return cmp.Or(h.EdgeThreads, 1+max(int(load/kbpsPerThread), viewers/viewersPerThread))
 }
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
