@@ -33,8 +33,9 @@ Only one encoder or edge is ever a witness: these are often off, and each one mo
 - In a venue of three servers, the encoder's machine counts as down while no encoder runs on it.
 - The leader calls each witness four times a second, and a standby once. An answer that has not changed has no body.
 - While no read quorum answers and the rest hang, each plan leaves 100 ms after its solve began.
-- [On real machines](real-servers.md), every commit took 105 ms for as long as a room was cut off, since the write quorum needed a witness there. Now only the first plan waits for a witness that has fallen behind.
-  The wait had always ended in a plan that left unconfirmed, so nothing is lost by it. A witness that returns is waited for again from its second plan on.
+- [On real machines](real-servers.md), every commit took 105 ms for as long as a room was cut off, since the write quorum needed a witness there.
+  500fb55b had only the first plan wait for a witness that had fallen behind, and commits then took 11 ms. It was taken back. With one witness hung and another late once, a plan could leave before a quorum had it where it would have been confirmed,
+  and `TestEachPlanIsToldToTheWitnessesBeforeItIsSent` demands the wait. No picture waits for those 100 ms, but a link's change of sender does.
 - A witness with an empty or old disk answers at once. It is the one that may forget, until the leader's next repair.
 
 ## Checks

@@ -38,9 +38,8 @@ const (
 type Panel struct {
 	node *node.Node
 
-	mu      sync.Mutex // guards the rest, and what each remote has last said
+	mu      sync.Mutex // guards remotes, and what each has last said
 	remotes map[venue.Witness]*remote
-	told    plan.ID // by the last KeepPlan
 }
 
 type remote struct {

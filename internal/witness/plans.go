@@ -81,12 +81,12 @@ func (k *planKeeper) take(ctx context.Context, call planCall) error {
 }
 
 // KeepPlan returns once a write quorum has synced a plan's name or a newer one, or all have answered, or ctx has ended. The other calls run on.
-// It waits for no quorum that needs every witness, or one that has yet to name the plan before, or each plan would be late while those hang.
+// It waits for no quorum that needs every witness, or each plan would be late while one hangs.
 // It gives the newest that any witness has named so far, so one that always answers last is heard a plan later.
 func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (newest plan.ID) {
 	remotes := p.current()
 	_, lacking := register.Quorums(len(remotes))
-	lacking = min(lacking, len(remotes)-1, p.keepingUp(remotes, id))
+	lacking = min(lacking, len(remotes)-1)
 	p.askPlans(ctx, remotes, signedPlan{id, []byte(signature)}, func(string, plan.ID) bool {
 		lacking--
 		return lacking > 0
@@ -99,19 +99,6 @@ func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (new
 		}
 	}
 	return newest
-}
-
-// keepingUp counts the witnesses that have named the last plan that they were told, and notes the next.
-func (p *Panel) keepingUp(remotes []*remote, next plan.ID) (count int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, r := range remotes {
-		if !r.named.Before(p.told) {
-			count++
-		}
-	}
-	p.told = next
-	return count
 }
 
 // HasPlan tells whether a write quorum is known to have synced a plan's name or a newer one. No restored machine can then lose that plan.

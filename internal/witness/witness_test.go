@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -210,23 +209,6 @@ func TestAWitnessKeepsTheNewestPlanThatIsSigned(t *testing.T) {
 	}
 	if newest() != 0 || keep(1) != 1 {
 		t.Errorf("a plan that was signed under dropped roots stays: %d", newest())
-	}
-}
-
-func TestOnlyOnePlanWaitsForWitnessesThatHang(t *testing.T) {
-	panel := panelOf(t, Open(t.TempDir()), t.TempDir())
-	for _, c := range panel.node.Venue().Controllers {
-		hung := must(net.Listen("tcp", c.Peer))
-		t.Cleanup(func() { hung.Close() })
-	}
-	for slot, waits := range []bool{true, false, false} {
-		id, began := plan.ID{Epoch: 1, Slot: uint64(slot + 1)}, time.Now()
-		if newest := panel.KeepPlan(t.Context(), id, panel.node.Keys.SignPlan(id)); newest != id || panel.HasPlan(id) {
-			t.Errorf("after plan %v the one that answers has %v, and a quorum has it: %v", id, newest, panel.HasPlan(id))
-		}
-		if took := time.Since(began); took >= askTime != waits {
-			t.Errorf("plan %v waited %v", id, took)
-		}
 	}
 }
 
