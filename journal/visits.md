@@ -74,6 +74,20 @@ With 900 radios, 50 cameras and 400 phones on two edges, both builds filled thei
 - **Any path could take a long write.** Under a train's worth, it passed the shaper at once, and a path of 1.4 Mbit/s was taken for 2.2. With a floor of one train that still happened on 3 evenings of 200, and with two for a path that has shown its limit, on none.
 - **A hung edge needed more statuses.** See [N-supply-13](bugs/n-supply-13-overloaded-edge-hangs.md).
 
+## A gathering, found on the way
+
+The change of polls drew the radios' evenings anew, and a crowd that walks onto one radio then failed its test. Its hall broke promise 5 on 22 to 29 evenings of 96, whichever way radios polled.
+The roamers' traffic lowered the radio's usual time, and with it the watchers' floors.
+
+| Of the roamers' time, the plan is told | Evenings of 96 that broke it | Of those, by a wait | Long stalls, steady or not |
+|---|---|---|---|
+| What the lowest rung needs | 29 | 0 | 364 |
+| At least a quarter | 12 | 1 | 369 |
+| **At least half** | 5 | 0 | 433 |
+| All | 4 | 4 | 640 |
+
+On 160 other evenings, half took the breaches from 34 to 6, the steady waits from 1 to 2, and the long stalls from 614 to 726. Going under the floors sooner in a crowd did not end those waits.
+
 ## What stands in the way
 
 - **Writes were under a third of the time.** After the change, in one profile on wires, the kernel had 40%, Go's runtime 22%, the cipher 11% and the link's decisions 14%. No part of those last is over 3.5%.

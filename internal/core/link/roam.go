@@ -96,7 +96,7 @@ func (l *Link) roamers(now time.Duration) (count int, air plan.Air) {
 	return count, min(plan.Air(count)*roamerAir, l.calm.air-usual)
 }
 
-// usualAir is what the plan is told. It has as much of the roamers' time as the lowest rung for everybody needs.
+// usualAir is what the plan is told. It has half of the roamers' time, which keeps the watchers' floors up, or as much as the lowest rung for everybody needs.
 func (l *Link) usualAir(now time.Duration) plan.Air {
 	var lowest plan.Air
 	for _, v := range l.viewers {
@@ -106,7 +106,7 @@ func (l *Link) usualAir(now time.Duration) plan.Air {
 	}
 	usual := l.estimator.Radio.Usual()
 	_, taken := l.roamers(now)
-	return min(max(usual, lowest+lowest/notableChange), usual+taken)
+	return min(max(usual+taken/2, lowest+lowest/notableChange), usual+taken)
 }
 
 // TellSolo takes in what the Wi-Fi says of a path's solo rate, headers included.
