@@ -224,7 +224,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-67](n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
 | [N-phone-68](n-phone-68-tap-on-a-replay-that-is-gone.md) | A tap on a replay that is gone neither ended nor said so | Mended |
 | [N-phone-69](n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | Mended |
-| [N-phone-70](n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | **Open** |
+| [N-phone-70](n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | No longer shows |
 | [N-phone-71](n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | Mended |
 | [N-phone-72](n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
 | [N-phone-73](n-phone-73-heavy-scene-on-full-links.md) | On small, full links, a heavy scene's forecast makes fans wait | **Open** |

@@ -38,3 +38,5 @@ a tenth under its payload. So their base was 1, and [the sixteenth of doubt](n-p
 | **A fifth** (`solver/floor.go`) | | **3**, of which one is a stall |
 
 The jam of a slow wire (5 of 40 networks, then 4) and the fades on one (1 of 40) did not change. Those, the other two halls of N-chance-1, and N-chance-2 and -3 have not been traced.
+
+Since links [serve by the visit](../visits.md), `TestAWireThatIsSlowFromTheStartIsSeenOverFarPaths` and `TestFansOutlastFadesOnASlowWire` hold on their own networks again, and are no longer marked. Nothing was aimed at them, so take that for luck.

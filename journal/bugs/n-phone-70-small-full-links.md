@@ -33,4 +33,4 @@ None.
 
 ## Tests
 
-`TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier` is expected to fail.
+`TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier` was expected to fail, on about one network in eight. Since phones [keep to one schedule](../on-schedule.md) and links [serve by the visit](../visits.md), it holds on all 72, and is no longer marked. Which change did that was not traced.

@@ -18,11 +18,8 @@ var slow = flag.Bool("slow", false, "play every network of the longer tests, as 
 // Thirty-one fans fill three far links of 4.5 Mbit/s, and the picture grows a quarter heavier. No link fails.
 func TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-70", "no steady wait") {
-		return
-	}
 	h := wildNight(t, 53032)
-	for network := uint64(9); network <= 80 && !t.Failed(); network++ { // about one in eight shows it
+	for network := uint64(9); network <= 80 && !t.Failed(); network++ { // about one in eight used to break it
 		h.holds(t, network)
 	}
 }

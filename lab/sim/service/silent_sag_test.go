@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -40,9 +39,6 @@ func TestASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 // The wire falls to an eighth, and later seven of the paths on it fade too. The evening holds without the fades, or if the link is told of its wire.
 func TestFansOutlastFadesOnASlowWire(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-chance-1", "no steady wait is over 1 s") {
-		return
-	}
 	h := mixedSag(15_000)
 	for i, v := range h.Viewers {
 		faded := maps.Clone(v.Paths)

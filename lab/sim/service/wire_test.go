@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -98,9 +97,6 @@ func TestAWireThatIsSlowFromTheStartIsSeen(t *testing.T) {
 // Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
 func TestAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-chance-1", "no steady wait is over 1 s") {
-		return
-	}
 	h := slowFromTheStart(38, 0)
 	for i := range h.Viewers { // eight come in a second
 		h.Events[len(h.Links)+i].AtS = 0.5 + float64(i)/8
