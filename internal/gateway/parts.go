@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
@@ -51,6 +52,9 @@ func (v *viewing) inParts(ctx context.Context, reload hls.Reload) (playlist hls.
 func (v *viewing) listParts(now time.Time) (m hls.Media, growsIn time.Duration) {
 	m = hls.Media{First: v.first, Shift: v.base, Cadence: finest, Suffix: ".ts", Ended: v.ended, FromStart: true}
 	for i, s := range v.segments[:v.begun] {
+		if hls.HasChoice(v.sides) && len(s.parts) > 0 {
+			m.Dates = append(m.Dates, v.dateOf(i))
+		}
 		var parts []hls.Part
 		for run := range slices.Chunk(s.parts, v.perListed()) {
 			if early := run[0].plays.Sub(now.Add(listedAhead)); early > 0 && i > 0 && !v.ended {
@@ -76,6 +80,13 @@ func (v *viewing) listParts(now time.Time) (m hls.Media, growsIn time.Duration) 
 		m.HoldBack = max(min(v.delay, listedAhead), 3*m.PartTarget)
 	}
 	return m, growsIn
+}
+
+// dateOf goes by the stream's own time, and only lines its tracks up. With no dates, hls.js misplaces one that it opens just as the window slides,
+// and then stands or shows no captions. It needs the lock.
+func (v *viewing) dateOf(i int) media.Date {
+	at := v.tickZero + media.Instant(v.segments[i].parts[0].ticks/(ticksPerSecond/1000))
+	return media.Date{Seq: v.first + i, Filmed: at}
 }
 
 // perListed is how many parts are listed as one. A player loads a rendition's one after the other, each by way of an edge, and cannot keep up with

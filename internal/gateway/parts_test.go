@@ -132,3 +132,28 @@ func TestShortPartsAreListedSeveralToOneIfThereIsAChoiceOfTracks(t *testing.T) {
 		t.Errorf("the second has the parts %s", answer.Body)
 	}
 }
+
+// The camera drops twice, so some segments are short.
+func TestEveryPlaylistGivesASegmentTheSameDateIfThereIsAChoiceOfTracks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, began := newViewing(1, "main"), time.Now()
+		v.startAt(1<<40, 1<<40*ticksPerSegment)
+		v.reach(media.Header{Sides: media.TracksOf(media.FirstSound, media.FirstCaptions)})
+		starts := []time.Time{began}
+		for _, parts := range []int{10, 3, 10, 10, 6, 10, 10, 10, 10, 10, 10, 10, 10, 10} {
+			for index := range parts {
+				v.remuxer.ticks += ticksOf(0, 1)
+				v.add(partAt(0, index), nil, playout{plays: began})
+				if time.Sleep(media.PartTime); v.at(v.begun - 1).whole {
+					starts = append(starts, time.Now())
+				}
+			}
+			playlist, _ := v.listParts(time.Now())
+			start := starts[int64(playlist.First)+playlist.Shift-1<<40].Add(-media.PartTime)
+			wantLines(t, playlist, "#EXT-X-PROGRAM-DATE-TIME:"+start.UTC().Format("2006-01-02T15:04:05.000Z"))
+			if strings.Count(playlist.String(), "DATE-TIME") != 1 {
+				t.Fatalf("its dates do not follow from its durations:\n%v", playlist)
+			}
+		}
+	})
+}

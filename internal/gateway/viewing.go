@@ -70,6 +70,8 @@ type viewing struct {
 	// shows says that it has more than the parts which a tap only decodes, and delay is how far behind the camera the viewer plays.
 	shows bool
 	delay time.Duration
+	// tickZero dates the stream's time stamps, so that its first part is of when it came.
+	tickZero media.Instant
 }
 
 // segment stays with the responses that have it, after it has left the window.
@@ -195,6 +197,9 @@ func (v *viewing) add(h *media.Header, stream []byte, c playout) {
 	v.change(func() {
 		if v.stopped {
 			return
+		}
+		if v.begun == 0 {
+			v.tickZero = media.Instant(time.Now().UnixMilli() - v.remuxer.ticks/(ticksPerSecond/1000))
 		}
 		if v.begun == 0 || v.at(v.begun-1).whole {
 			s := v.at(v.begun)
