@@ -28,6 +28,7 @@ func (d *Demo) Door() http.Handler {
 	transport := &http.Transport{
 		DialContext: d.DialLink, TLSClientConfig: &tls.Config{RootCAs: d.Authority.PhoneRoots()},
 		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+		MaxIdleConnsPerHost: 64, // all guests have its address, whose dials an edge limits
 	}
 	mux := http.NewServeMux()
 	for _, edge := range d.Venue.AllEdges() {
