@@ -523,14 +523,15 @@ func (g *Gateway) cameraParts(r *http.Request) iter.Seq2[placed, error] {
 			s = v.segment(piece.Number)
 		}
 	}
-	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), v, take) }) {
+	gone := func(take media.ID) bool { return !v.hears(take) && g.gone(r.Context(), v, take) }
+	if s == nil || !piece.IsPart && slices.ContainsFunc(v.takesOf(s), gone) {
 		return nil
 	}
 	if !piece.IsPart {
 		return v.parts(r.Context(), s)
 	}
 	run := v.listedPart(r.Context(), s, piece.Index)
-	if len(run) == 0 {
+	if len(run) == 0 || gone(run[0].Ref.ID()) || gone(run[len(run)-1].Ref.ID()) { // after a blackout the next take fills the segment
 		return nil
 	}
 	return func(yield func(placed, error) bool) {
@@ -547,13 +548,18 @@ func (g *Gateway) gone(ctx context.Context, v *viewing, take media.ID) bool {
 	if _, known := v.withdrawn.Load(take); known {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
-	defer cancel()
-	if _, err := g.servers().Rendition(ctx, take.String(), 0, g.keys); !errors.Is(err, discovery.ErrWithdrawn) {
+	if !g.withdrawn(ctx, take) {
 		return false
 	}
 	v.withdrawn.Store(take, true)
 	return true
+}
+
+func (g *Gateway) withdrawn(ctx context.Context, take media.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
+	defer cancel()
+	_, err := g.servers().Rendition(ctx, take.String(), 0, g.keys)
+	return errors.Is(err, discovery.ErrWithdrawn)
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {

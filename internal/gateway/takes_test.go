@@ -54,13 +54,13 @@ func (w watcher) film(take media.Take, seq, parts int) {
 	}
 }
 
-func (w watcher) want(when string, number, status int) {
+func (w watcher) want(when string, number any, status int) {
 	answer, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
 	r.SetPathValue("feed", "main")
 	r.SetPathValue("segment", fmt.Sprint(number, ".ts"))
 	w.last = w.current
 	if w.serveSegment(answer, r); answer.Code != status {
-		w.t.Errorf("%s, segment %d is answered with %d", when, number, answer.Code)
+		w.t.Errorf("%s, segment %v is answered with %d", when, number, answer.Code)
 	}
 }
 
@@ -79,6 +79,20 @@ func TestTheGatewayServesNoWithdrawnCamera(t *testing.T) {
 		w.film(2, 101, media.Parts)
 		w.want("once it is back", 100, http.StatusNotFound)
 		w.want("once it is back", 101, http.StatusOK)
+	})
+}
+
+// The next take fills the segment in which the blackout began.
+func TestAPlayerOfPartsGoesOnAfterABlackout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWatcher(t)
+		w.film(1, 100, 6)
+		w.refusals[1] = withdrawn
+		time.Sleep(4 * plan.SegmentTime)
+		w.film(2, 104, media.Parts)
+		w.want("after the lift", "100", http.StatusNotFound)
+		w.want("after the lift", "100.5", http.StatusNotFound)
+		w.want("after the lift", "100.6", http.StatusOK)
 	})
 }
 
@@ -144,5 +158,22 @@ func TestASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
 	}
 	if w.film(3, 0, 1); w.current.first+w.current.begun < 104 {
 		t.Error("a take that no origin has shifted is left out")
+	}
+}
+
+func TestAPlayerWithCaptionsPlaysAWithdrawnCameraOut(t *testing.T) {
+	w := newWatcher(t)
+	w.film(1, 100, 1)
+	w.last = w.current
+	w.current.segments[0].parts[0].sound = []byte("sound")
+	for refusal, want := range map[int]int{http.StatusServiceUnavailable: http.StatusServiceUnavailable, withdrawn: http.StatusOK} {
+		w.refusals[1] = refusal
+		answer, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+		r.SetPathValue("feed", "main")
+		r.SetPathValue("track", "captions0")
+		r.SetPathValue("segment", "100.0.vtt")
+		if w.serveCameraTrack(answer, r); answer.Code != want {
+			t.Errorf("while edges say %d, a part gets %d %s", refusal, answer.Code, answer.Body)
+		}
 	}
 }

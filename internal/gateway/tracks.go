@@ -133,6 +133,11 @@ func (g *Gateway) serveTrack(w http.ResponseWriter, r *http.Request, parts iter.
 		if track != media.FirstSound || bytes == nil {
 			bytes, err = g.sidePart(r.Context(), p.Header, track)
 		}
+		if err != nil && p.sound != nil && g.withdrawn(r.Context(), p.Ref.ID()) { // the picture plays out, and a player would quit at an error
+			if bytes, err = p.sound, nil; media.AllCaptions.Has(track) {
+				bytes = nil
+			}
+		}
 		if err == nil && media.AllCaptions.Has(track) {
 			segmentBegan := p.ticks - began.ticks - ticksOf(p.Cadence, p.Index)
 			cues = webvtt.Append(cues, bytes, time.Duration(segmentBegan)*time.Second/ticksPerSecond)

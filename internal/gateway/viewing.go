@@ -121,11 +121,17 @@ func (v *viewing) hasPassed(seq int) bool {
 	return 0 < behind && behind <= mostRepeated
 }
 
-// unheard lists a segment's takes from which no parts are coming. Those may have been withdrawn.
-func (v *viewing) unheard(s *segment) []media.ID {
+// hears tells whether a take's parts are coming. Any other may have been withdrawn.
+func (v *viewing) hears(take media.ID) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.takes), func(take media.ID) bool { return take == v.take && time.Since(v.grown) < plan.SegmentTime })
+	return take == v.take && time.Since(v.grown) < plan.SegmentTime
+}
+
+func (v *viewing) takesOf(s *segment) []media.ID {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Clone(s.takes)
 }
 
 // isShort tells whether a segment lacks any of a whole one's time.
