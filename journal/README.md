@@ -184,6 +184,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The check of rights for v0.6.0](check-of-v0.6.0-rights.md): blackouts and tickets under faults, six finds, and the tests that changed.
 - [The check of the walk test, the planner and apps for v0.6.0](check-of-v0.6.0-venue.md): rewinds across blackouts, tickets and restarts, five finds, and the tests that changed.
 - [The check of taps, angles and the gateway for v0.6.0](check-of-v0.6.0-near.md): hls.js through drops and blackouts, five finds, and the tests that changed.
+- [The check of the edge for v0.6.0](check-of-v0.6.0-edge.md): TLS, links that change worker, a record of clients under faults, three finds, and the tests that changed.
 - [Where the documents disagreed](contradictions.md): 25 contradictions of v0.5.2, and which remain.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
