@@ -20,7 +20,7 @@ a frame sent before the answer, and a new certificate beside an open path. A fra
 ## What clients sent and got
 
 Three controllers, two origins, three edges of four threads and two cameras ran in network namespaces, with six shaped wires, phones, plain HLS players and operators. A checker that shares no code with the product made 36 checks
-of each record. Each check caught a doctored copy of the last. From seed 23 on, phones also used TLS 1.2 and resumed sessions. "Moved" is a build that moves links between workers at random, about four times a second.
+of each record. Each check caught a doctored copy of seed 26. From seed 23 on, phones also used TLS 1.2 and resumed sessions. "Moved" is a build that moves links between workers at random, about four times a second.
 
 | Seed | Build | Phones | Faults | Parts | Broken |
 |---|---|---|---|---|---|
@@ -29,12 +29,13 @@ of each record. Each check caught a doctored copy of the last. From seed 23 on, 
 | 24 | b8795142 | 90 | 14 | 113,732 | None |
 | 25 | 297f6a80, moved, with more fans than places | 150 | 11 | 88,847 | `starts`, four taps |
 | 26 | e5659af2 | 150 | 11 | 217,103 | `wire`, once |
+| 27 | 443dab53 | 120 | 12 | 75,723 | None |
 
 - **`wire`.** A link got 1.27 times its rate over 2 s, where 1.25 is promised. Its sender had been cut off from everything for 4 s. That edge wrote about 500 kB in the first second and then next to nothing, so it must have been its kernel that sent as much when the cut healed,
   beside the new sender. No edge wrote more than it declared. This is not mended, and we did not try an older build.
 - **`withdrawn_stay_gone`.** A short name was withdrawn with no majority, and the answer said that the take was only [held](../docs/video-in.md#expiry-and-withdrawal). Only the origins' own lists showed it, marked so. The checker is older than that rule.
 - **`starts`.** Of the seven taps that waited over 2 s at that time, six had been told that there was no place. The checker does not know of places.
-- **Promise 5 was hardly judged.** The last four runs shared three cores with other work, and the checker excused from two fifths to nearly all of their time. Without that excuse, seed 23 held, and nine steady waits of up to 2.6 s in seeds 24 and 26
+- **Promise 5 was hardly judged.** The last five runs shared three cores with other work, and the checker excused from two fifths to nearly all of their time. Without that excuse, seeds 23 and 27 held, and nine steady waits of up to 2.6 s in seeds 24 and 26
   came as a camera ran 2 s or more behind.
 
 No slot's record was missing for a link that held grants. Two drills of `busy-wifi` with moved links and the race detector showed no race. One, of 120 seats on six radios, kept all promises. The other, of 150 on three (seed 8), broke promise 5,
