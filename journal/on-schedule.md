@@ -106,3 +106,5 @@ Several feeds in one subscription would save connections, but need a second buff
 - We tuned on halls that fill in 20 s. Those that fill in 4 or 6 s stalled, and a drill showed that far more than the simulation.
 - We took the waits on a full radio for the new rule of falling back, and then for playing slowly. It is the hidden bytes, which a radio with no time to spare never makes up.
 - Any overdue part was at first taken as a reason not to land. On Wi-Fi that is common, and the p99 went to 4.06 s. Only a rescue counts now.
+- A viewing that went on after an outage took the key frame before its schedule, up to 1.9 s back, and could not hide that. From over 1.3 s back it left out picture some 5 s later, and `TestCertificatesRunOut` failed 3 runs of 10.
+  It now starts as taps used to, up to three tenths of the delay ahead, and slows down. The same rule for every long stall took in fans who had waited for a place, and two of their halls broke. So it is only for a stall in which the link had nothing more.

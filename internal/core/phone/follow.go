@@ -85,6 +85,9 @@ func (p *Phone) follow(c *clock.Clock) {
 // move tells whether the viewing has had to.
 func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim *playout.Aim) bool {
 	v.Describe(v.takes.Describe(c.Now, v.Feed, ps))
+	if v.Feed.End <= v.Next && v.stalled(c.Now) >= plan.SegmentTime {
+		v.outageAt = v.Due
+	}
 	stale := slices.IndexFunc(v.Segments, func(s *fetch.Segment) bool {
 		at := v.Start(slices.Index(v.Segments, s))
 		return at >= v.Next && s.Parts[0].Whole && v.Plays(c.Now, at) > s.Parts[0].Done+proto.MostBuffer-proto.MostQuiet
@@ -161,6 +164,9 @@ func (v *viewing) liveStart(now time.Duration, aim *playout.Aim) int {
 	delay := aim.At(now)
 	if v.Started {
 		delay = aim.Delay
+	}
+	if v.Started && v.outageAt == v.Due { // from a whole segment further back, it would leave out picture again some seconds later
+		delay = delay * 7 / 10
 	}
 	return v.Feed.StartAt(now, max(0, delay-max(0, v.Due-now)))
 }

@@ -127,3 +127,20 @@ func TestASlowPhoneLandsAgainOnlyOnAFeedThatIsVeryNear(t *testing.T) {
 		}
 	}
 }
+
+// As when both origins were away, and the encoder has kept its footage.
+func TestAViewingLeavesOutNoMorePictureOnceAnOutageIsOver(t *testing.T) {
+	t.Parallel()
+	for gap := 8 * time.Second; gap < 10*time.Second; gap += 130 * ms {
+		h := newHall(t, 2, live(1, 0, opens+10*time.Second))
+		h.tap("main")
+		h.run(h.takes[0].Until + gap - h.now)
+		h.takes[0].Until = 0
+		settled := h.now + time.Second // the first parts that come may be those that it was waiting for
+		h.run(35 * time.Second)
+		after := h.played[slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Plays > settled }):]
+		if span := int(h.last().Position()-after[0].Position()) + 1; span != len(after) || (h.behind(h.last())-liveDelay).Abs() > 100*ms {
+			t.Errorf("after a gap of %v it plays %d parts of %d, and ends %v behind, with %s", gap, len(after), span, h.behind(h.last()), h.story())
+		}
+	}
+}

@@ -39,6 +39,7 @@ export function identify(v: Viewing, feed: Feed): boolean {
 /** Keeps a viewing on its feed, and tells whether it has moved. */
 export function follow(v: Viewing, c: Clock, paths: Paths, aim: Aim): boolean {
   v.describe(v.takes.describe(c.now, v.feed, paths));
+  if (v.feed.end <= v.next && v.stalled(c.now) >= SEGMENT_TIME) v.outageAt = v.due;
   const stale = v.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
     return v.start(i) >= v.next && whole && v.plays(c.now, v.start(i)) > done + MOST_BUFFER - MOST_QUIET;
   });
@@ -91,8 +92,11 @@ function leaves(v: Viewing, c: Clock, paths: Paths): boolean {
 
 const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);
 
-const liveStart = (v: Viewing, now: Duration, aim: Aim) =>
-  startAt(v.feed, now, Math.max(0, (v.started ? aim.delay : aim.at(now)) - Math.max(0, v.due - now)));
+function liveStart(v: Viewing, now: Duration, aim: Aim): number {
+  let delay = v.started ? aim.delay : aim.at(now);
+  if (v.started && v.outageAt === v.due) delay = div(delay * 7, 10);
+  return startAt(v.feed, now, Math.max(0, delay - Math.max(0, v.due - now)));
+}
 
 function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: Aim): number {
   const [seq, live] = [v.nextSeq, liveStart(v, c.now, aim)];

@@ -16,6 +16,7 @@ export class Viewing extends PartBuffer {
   played: Position = 0;
   last?: Header;
   longest = 0;
+  outageAt: Duration = 0;
   readonly left = new Map<number, Position>();
   readonly takes: Takes;
 
