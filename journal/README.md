@@ -100,6 +100,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes. On radios it is replaced by the entry above.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
+- [The hall and a race meeting on separate machines](real-servers.md): shared edges through a power cut and a room's loss, and a storm of dials that did not end.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link then shed. Its governor is replaced by the next entry.
 - [Giving way by slack](slack-loop.md): where a starved edge's time went, and how half of it now keeps the hall playing. Its silences are replaced by [visits](visits.md).
