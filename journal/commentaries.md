@@ -14,7 +14,7 @@
 A beep then came from 5 ms before its flash to 44 ms after it. That is as heard through Web Audio, and by the same measure it was 49 ms before any change. So the change adds nothing, and the measure is hardly finer than the aim.
 
 The phone picks by number, and two cameras need not number their sounds alike. So the page keeps the label, and looks it up in each take's signed list. Only a fan who has chosen pays for that request, and may hear another commentary until it is answered.
-The button needs no request, since each part's header names the side tracks. The menu is a second script, which left the first at 435 bytes more.
+The button needs no request, since each part's header names the side tracks. The menu is a script of its own, which left the first at 435 bytes more. The panel of links then became one too, which gave back 540.
 
 Captions are a text track of the element. A screenshot showed cues of the last feed still drawn after a tap, though the track no longer had them. They go if the track is disabled while they are removed.
 

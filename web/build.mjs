@@ -1,7 +1,7 @@
 // Builds player/generated.ts from the Go, and then dist/. Both are committed, so that `go build` needs no Node. With
 // --check it only says whether they are fresh.
 //
-// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, any worker.js or tracks.js, and the folder's HTML, CSS and SVG files.
+// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, any worker.js, any scripts that are loaded on demand, and the folder's HTML, CSS and SVG files.
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
@@ -30,7 +30,7 @@ const withoutMessages = {
 
 async function bundle(folder) {
   const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$|^worker\.ts$/.test(name));
-  const onDemand = folder === "fan" ? ["tracks.ts"] : [];
+  const onDemand = folder === "fan" ? ["tracks.ts", "panel.ts"] : [];
   const options = {
     external: onDemand.map((name) => `./${name.replace(/ts$/, "js")}`),
     entryPoints: ["main.ts", ...onDemand, ...assets].map((name) => join(folder, name)),

@@ -1,6 +1,7 @@
-// The optional panel: the grant, and the parts with the links that brought them.
+// The optional panel: the grant, and the parts with the links that brought them. The page loads this script when it is first opened.
+import { PathState } from "../player/generated";
 import type { Client } from "../player/kestrel";
-import { PathState, type Part, type Status } from "../player/main";
+import type { Part, Status } from "../player/main";
 import { partsOf } from "../player/media";
 import { byID, element, setText } from "./dom";
 
@@ -43,7 +44,7 @@ export function runPanel(kestrel: Client): void {
   let recent: Part[][] = [];
   kestrel.onPart = (part) => {
     if (part.header.index === 0) recent = [[], ...recent].slice(0, ROWS);
-    recent[0].push(part);
+    recent[0]?.push(part);
   };
   setInterval(() => {
     if (!byID<HTMLDetailsElement>("panel").open) return;

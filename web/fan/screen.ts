@@ -16,7 +16,6 @@ import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
 import type { Tuner } from "../player/tracks";
 import { type Notice, OFFLINE, OFF_AIR, REFUSALS, explain, remark } from "./notice";
-import { runPanel } from "./panel";
 import { byID } from "./dom";
 import { forGood } from "./storage";
 import { type Answer, answerOf } from "./ticket";
@@ -47,7 +46,13 @@ export const openScreen = (video: HTMLVideoElement, options: Options, on: Events
 async function multipath(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
   const kestrel = await Client.connect(options);
   kestrel.onFeeds = on.feeds;
-  runPanel(kestrel);
+  const showPanel = () =>
+    import("./panel.js").then(
+      ({ runPanel }) => runPanel(kestrel),
+      () => remark("Reload the page to see that."),
+    );
+  if (byID<HTMLDetailsElement>("panel").open) void showPanel();
+  else byID("panel").addEventListener("toggle", showPanel, { once: true });
   video.onerror = on.failed;
   addEventListener("pagehide", ({ persisted }) => persisted || kestrel.leave()); // which frees its share, and tallies its last seconds
   let playback: Playback | undefined;
@@ -73,7 +78,7 @@ function offerTracks(video: HTMLVideoElement, tuner: Tuner, playing: () => Playb
   const load = (tap?: Event) =>
     (loaded ??= import("./tracks.js").then(
       ({ wireTracks }) => wireTracks(video, tuner, playing, Boolean(tap)),
-      () => remark("Reload the page to choose tracks."),
+      () => remark("Reload the page to see that."),
     ));
   byID("tracks").onclick = load;
   video.addEventListener("timeupdate", () => {

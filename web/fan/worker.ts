@@ -12,8 +12,10 @@ declare const self: {
   onfetch(event: Extendable & { request: Request; respondWith(response: Promise<Response>): void }): void;
 };
 
-/** The last is kept only once the page has asked for it. */
-const KEPT = [".", "main.js", "v1/venue", "tracks.js"].map((path) => new URL(path, self.location.href).href);
+/** The last two are kept only once the page has asked for them. */
+const KEPT = [".", "main.js", "v1/venue", "tracks.js", "panel.js"].map(
+  (path) => new URL(path, self.location.href).href,
+);
 /** How long a silent server is waited for. */
 const PATIENCE_MS = 1000;
 /** How long a page takes to ask for the rest of its files. */
@@ -53,7 +55,7 @@ async function answer(url: string, asked: Promise<Response>): Promise<Response> 
 self.oninstall = (event) => {
   self.skipWaiting();
   event.waitUntil(
-    KEPT.slice(0, -1).reduce((before, url) => before.then(async () => keep(url, await fetch(url))), Promise.resolve()),
+    KEPT.slice(0, -2).reduce((before, url) => before.then(async () => keep(url, await fetch(url))), Promise.resolve()),
   ); // on one connection
 };
 
