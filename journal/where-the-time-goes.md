@@ -107,7 +107,24 @@ An earlier build, `500fb55b`, was played once on each of three evenings, at seed
 | `wifi-hall`, by fans whom a radio could serve | 0.390, 0.245 | 0.534, 0.443 | Broken, held |
 | `near-live` | **0.98, 1.30** on a starved host | | New: broken |
 
-**The crowd is no cheaper by design.** It takes 7.3 cores here, to the edges' 6.2. Receiving is 14 to 22% of it, deciphering 11%, copies 8%, comparing bytes 3 to 5% and the phone's logic 28%.
+`74d0a6e8` was then played in turn with the old build, and nginx once. The machine fell behind in all six runs, so their waits may be overstated.
+
+| Old, new | `wifi-hall`, seed 52 | Seed 53 | nginx in this hall, seed 52 | 18,000 seats, new, seed 52 |
+|---|---|---|---|---|
+| Core-seconds that the host withheld | 40, 251 | 23, 59 | 2 | 2 |
+| Wait's 99%, s, by fans whom a link could serve | 0.710, 0.653 | **0.417, 0.441** | 1.58 | 2.47 |
+| Its median | **0.057, 0.077** | **0.056, 0.076** | 0.161 | 0.310 |
+| Quality | **0.913, 0.900** | 0.907, 0.906 | 0.827 | 0.676 |
+| Stalls over 1 s | 49, 49 | 29, 9 | 483 | 2,986 |
+| Steady waits over 1 s | **2, 18** | **2, 8** | | 670 |
+| Segments two rungs under fair | **0, 1,288** | 2, 0 | 487 | 305 |
+| Live delay's 99%, s | **3.59, 4.04** | **3.59, 4.01** | 6.21 | 4.48 |
+| Edges' cores for each Gbit/s | 0.560, 0.474 | 0.574, 0.468 | 0.355 | 0.413 |
+
+**So on Wi-Fi the new build is cheaper, and no better for fans.** Seed 51's gain in the wait did not repeat, and its median, its delay and its steady waits are worse. None of that is traced.
+The 18,000 seats no longer collapse, as they did [with a wait of 77 s](#past-the-limits), but they keep the cores 90% busy, of which the crowd takes 12 and the edges 10.
+
+**The crowd is no cheaper by design.** In the wired hall it takes 7.3 cores, to the edges' 6.2. Receiving is 14 to 22% of it, deciphering 11%, copies 8%, comparing bytes 3 to 5% and the phone's logic 28%.
 Phones that skip video's bytes would need a hook in the real client, and by those shares 18,000 seats would still keep 32 cores about 86% busy. That was not built.
 
 ## On Wi-Fi
@@ -126,7 +143,7 @@ Phones that skip video's bytes would need a hook in the real client, and by thos
 
 **The new build lost quality in two runs of three.** The low rungs began at about 147 s, 11 s after the killed edge had returned. Our judge broke promise 5 in all six runs.
 An edge that gives way by slack when it need not, and radios' levels while their links move back, were both guesses.
-Since then, plans were found to wait for each of an edge's workers in turn, which is [mended](few-threads.md#workers). The one run since, in the third table, kept its quality.
+Since then, plans were found to wait for each of an edge's workers in turn, which is [mended](few-threads.md#workers). Of the three runs since, under the third table, one still had 1,288 segments under fair, on a busy host and from 29 s on.
 
 Seed 21 was played again at `b97f4855` on another machine, and did not show it: a wait of 0.312 s, quality 0.915, one long stall, and by our judge 58 segments under fair, the first of them on one radio at about 30 s.
 
