@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ type Slots struct {
 	sums   []sum
 	last   map[string]sum  // the newest that was begun, by link
 	passed map[any]float64 // by worker
+	// accepted has the plan that each shard of a link named in its last slot that was written.
+	accepted map[string]map[int]plan.ID
 }
 
 type sum struct {
@@ -45,9 +48,7 @@ func (s *Slots) Write(to *Writer, link topology.Link, slot Slot) {
 		i, s.sums = len(s.sums), append(s.sums, s.begin(link, slot))
 	}
 	sum := &s.sums[i].Slot
-	if slot.Epoch > sum.Epoch || slot.Epoch == sum.Epoch && slot.Slot > sum.Slot {
-		sum.Epoch, sum.Slot = slot.Epoch, slot.Slot
-	}
+	sum.raiseTo(plan.ID{Epoch: slot.Epoch, Slot: slot.Slot})
 	sum.DeclaredKbps += slot.DeclaredKbps
 	sum.GrantedKbps += slot.GrantedKbps
 	sum.SentBytes += slot.SentBytes
@@ -56,6 +57,12 @@ func (s *Slots) Write(to *Writer, link topology.Link, slot Slot) {
 	if link.Shard.Count > 0 {
 		sum.DeclaredKbps -= s.sums[i].mostKbps
 		sum.Shards = append(sum.Shards, ShardSlot{link.Shard.Index, link.Shard.Count, slot})
+	}
+}
+
+func (s *Slot) raiseTo(id plan.ID) {
+	if id.Epoch > s.Epoch || id.Epoch == s.Epoch && id.Slot > s.Slot {
+		s.Epoch, s.Slot = id.Epoch, id.Slot
 	}
 }
 
@@ -83,10 +90,27 @@ func (s *Slots) Passed(to *Writer, worker any, workers int, t float64) {
 		return
 	}
 	all := slices.Min(slices.Collect(maps.Values(s.passed)))
-	s.sums = slices.DeleteFunc(s.sums, func(sum sum) bool {
-		if sum.T <= all {
-			to.Write(sum.Slot)
-		}
-		return sum.T <= all
-	})
+	slices.SortStableFunc(s.sums, func(a, b sum) int { return cmp.Compare(a.T, b.T) })
+	for len(s.sums) > 0 && s.sums[0].T <= all {
+		to.Write(s.withIdleShards(s.sums[0].Slot))
+		s.sums = s.sums[1:]
+	}
+}
+
+// withIdleShards names the newest plan that any of the link's shards holds, since an idle one writes no slot. Each counts for its
+// last word and not for its highest, so a sum still goes back if its newest shard does.
+func (s *Slots) withIdleShards(sum Slot) Slot {
+	if s.accepted == nil {
+		s.accepted = map[string]map[int]plan.ID{}
+	}
+	if s.accepted[sum.Link] == nil {
+		s.accepted[sum.Link] = map[int]plan.ID{}
+	}
+	for _, shard := range sum.Shards {
+		s.accepted[sum.Link][shard.Shard] = plan.ID{Epoch: shard.Epoch, Slot: shard.Slot.Slot}
+	}
+	for _, id := range s.accepted[sum.Link] {
+		sum.raiseTo(id)
+	}
+	return sum
 }

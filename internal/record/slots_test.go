@@ -47,3 +47,21 @@ func TestTheSlotInWhichARateFallsDeclaresTheOldOneForAllShards(t *testing.T) {
 		}
 	}
 }
+
+func TestASumGoesBackOnlyIfItsNewestShardDoes(t *testing.T) {
+	var text bytes.Buffer
+	var slots Slots
+	to := NewWriter(&text)
+	for i, c := range []struct {
+		shard       int
+		epoch, want plan.Epoch
+	}{{0, 5, 5}, {1, 3, 5}, {0, 4, 4}} {
+		end := float64(1+i) / 2
+		slots.Write(to, topology.Link{Shard: topology.Shard{Index: c.shard, Count: 2}}, Slot{T: end, Epoch: c.epoch})
+		slots.Passed(to, 0, 1, end)
+		var sum Slot
+		if err := json.NewDecoder(&text).Decode(&sum); err != nil || sum.Epoch != c.want {
+			t.Errorf("slot %d has the epoch %d, want %d: %v", i, sum.Epoch, c.want, err)
+		}
+	}
+}

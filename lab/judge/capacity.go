@@ -85,12 +85,14 @@ func (v *Verdict) checkCapacity() {
 	}
 }
 
-// checkShards holds each part of a link that has several senders to its own part of the rate.
+// checkShards holds each part of a link that has several senders to its own part of the rate, and to its own epoch. An edge's sum
+// names only the newest plan of its shards.
 func (v *Verdict) checkShards(link scenario.Link) {
 	byShard := map[int]slotList{}
 	for _, sum := range v.slots[link.ID] {
 		told := v.peakRate(link.ID, sum.T-3*slotS, sum.T+skewS, true)
 		for _, s := range sum.Shards {
+			s.T = sum.T // only that counts from the scenario's start
 			byShard[s.Shard] = append(byShard[s.Shard], s.Slot)
 			fits := s.GrantedKbps <= s.DeclaredKbps && float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS)
 			v.require(fits && s.Shard < s.Of && s.DeclaredKbps*plan.Kbps(s.Of) <= told, capacity, "each of a link's senders keeps to its part", func() string {
@@ -100,21 +102,36 @@ func (v *Verdict) checkShards(link scenario.Link) {
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		v.checkSharing(byShard[shard], byShard[shard].byEdge())
+		senders := byShard[shard].byEdge()
+		for _, own := range senders {
+			v.checkEpochs(own, fmt.Sprintf("shard %d of %s", shard, senderOf(own[0])))
+		}
+		v.checkSharing(byShard[shard], senders)
+	}
+}
+
+// checkEpochs checks the plans that one edge accepted for one link or shard.
+func (v *Verdict) checkEpochs(slots slotList, who string) {
+	var highest plan.Epoch
+	for _, s := range slots {
+		say := func() string {
+			return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d", who, s.T, acceptedIn(s), highest)
+		}
+		v.require(s.Epoch == 0 || s.Epoch >= highest, capacity, "a link's epoch never goes back", say)
+		v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
+		highest = max(highest, s.Epoch)
 	}
 }
 
 // checkSender checks the slots of one edge on one link.
 func (v *Verdict) checkSender(link scenario.Link, slots slotList) {
-	var highest plan.Epoch
+	v.checkEpochs(slots, senderOf(slots[0]))
 	for _, s := range slots {
 		told := v.peakRate(link.ID, s.T-3*slotS, s.T+skewS, true)
 		say := func() string {
-			return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d: told %d, declared %d, granted %d kbit/s, sent %d bytes",
-				senderOf(s), s.T, acceptedIn(s), highest, told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
+			return fmt.Sprintf("%s at %.2f s, on plan %v: told %d, declared %d, granted %d kbit/s, sent %d bytes",
+				senderOf(s), s.T, acceptedIn(s), told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
 		}
-		v.require(s.Epoch == 0 || s.Epoch >= highest, capacity, "a link's epoch never goes back", say)
-		v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
 		v.require(s.GrantedKbps <= s.DeclaredKbps, capacity, "a link is granted no more than it declares", say)
 		v.require(float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS), capacity, "a link sends no more than it declares", say)
 		v.require(s.DeclaredKbps <= told || link.ID == unlocated, capacity, "a link declares no more than its rate", say)
@@ -125,7 +142,6 @@ func (v *Verdict) checkSender(link scenario.Link, slots slotList) {
 					return fmt.Sprintf("%s; of all time it declared %.3f, and was granted %.3f", say(), s.DeclaredAir, s.GrantedAir)
 				})
 		}
-		highest = max(highest, s.Epoch)
 	}
 	tookS := slots[len(slots)-1].T - slots[0].T
 	v.require(float64(len(slots)) <= tookS/slotS+2*v.lives(link.ID), capacity, "a slot lasts 500 ms",
