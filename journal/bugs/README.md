@@ -3,6 +3,92 @@
 Each file says how the bug showed, what caused it, how it was mended or what was tried, what that cost, and which tests show it.
 Those that are open, wholly or in part, are in [the known issues](../../docs/known-issues.md).
 
+## The open bugs and their tests
+
+N-check-17's test runs only in `make test-install`. N-link-18's shows the lost disk, and not the one-way cut.
+
+| Id | Marked test |
+|---|---|
+| F-4 | [`TestVeryWeakPathsAreNotHandedSecondsOfBytes`](../../lab/sim/service/bug_open_test.go) |
+| F-5 | [`TestASmallLinkUnderJitterSeesItsWireSag`](../../lab/sim/service/bug_open_test.go) |
+| F-B | [`TestWeakPhonesKeepTheirShareOfASlowWire`](../../lab/sim/service/bug_open_test.go) |
+| F-C | [`TestPhonesThatNeedAllTheirWeakPathsStayFair`](../../lab/sim/service/bug_open_test.go) |
+| H19 | [`TestHlsJSPlaysThroughAHandoverWithLittleInHand`](../../lab/fans/steering_test.go) |
+| N-chance-1 | [`TestTheFirstTrialOfAWeakSpareDoesNotStallAFan`](../../lab/sim/service/bug_paths_test.go) |
+| N-chance-2 | [`TestFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`](../../lab/sim/service/bug_open_test.go) |
+| N-chance-3 | [`TestHostilePhonesAtGuestsDoNotMakeFansWait`](../../lab/sim/guest_test.go) |
+| N-check-7 | [`TestAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall`](../../lab/sim/service/bug_open_test.go) |
+| N-check-9 | [`TestFansOnVeryFarPathsDoNotWait`](../../lab/sim/service/bug_open_test.go) |
+| N-check-14 | [`TestEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip`](../../internal/core/phone/bug_taps_test.go) |
+| N-check-17 | [`TestFansWhoFillANewVenueAtOnceDoNotStall`](../../lab/install/install_test.go) |
+| N-check-20 | [`TestUnlocatedPhonesGetTheirFairRungs`](../../lab/sim/service/unlocated_test.go) |
+| N-desk-14 | [`TestAControllerThatIsCutOffTakesNoSessionThatHasEndedSince`](../../internal/controller/console/sessions_test.go) |
+| N-doors-10 | [`TestAHolderThatMakesItsOwnProofsHasOneShareOfALink`](../../internal/trust/stock_test.go) |
+| N-link-2 | [`TestFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung`](../../lab/sim/service/radio_test.go) |
+| N-link-3 | [`TestAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic`](../../lab/sim/service/radio_test.go) |
+| N-link-4 | [`TestManyFansWhoFadeTogetherLeaveTheOthersFair`](../../lab/sim/service/radio_test.go) |
+| N-link-5 | [`TestNoGatheringPutsAWatcherTwoRungsUnderFair`](../../lab/sim/service/gathering_test.go) |
+| N-link-10 | [`TestWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers`](../../lab/sim/seniority_test.go) |
+| N-link-16 | [`TestNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace`](../../lab/sim/seniority_test.go) |
+| N-link-18 | [`TestASenderThatLosesItsDiskWithNoPlansStillLeavesRoomForThoseWhoLeft`](../../internal/core/link/passes_restart_test.go) |
+| N-meter-5 | [`TestStrongPathsAreUsedInFullUnderLongJitter`](../../lab/sim/service/bug_open_test.go) |
+| N-meter-9 | [`TestWeakPathsDoNotMakeARestartedLinkSeemSlow`](../../lab/sim/service/bug_open_test.go) |
+| N-meter-14 | [`TestTrialsOfAWholeWireCostFadedFansNoRung`](../../lab/sim/service/bug_open_test.go) |
+| N-meter-15 | [`TestAWholeWireIsNotUnderratedWhileEveryPathCrawls`](../../internal/core/link/pathrate/bug_trial_test.go) |
+| N-meter-17 | [`TestOnePhoneBesideManyWeakPathsCannotHideASag`](../../internal/core/link/pathrate/bug_trial_test.go) |
+| N-meter-18 | [`TestATwelfthOfThePhonesCannotSwayATrialOfFadedPaths`](../../internal/core/link/pathrate/bug_trial_test.go) |
+| N-meter-22 | [`TestNoFanOnASlowPathClimbsIntoAWait`](../../lab/sim/service/path_test.go) |
+| N-meter-23 | [`TestNoHandoverMisleadsTheMeterOfASlowWire`](../../lab/sim/move_test.go) |
+| N-phone-20 | [`TestFansWhoNeedSeveralCrawlingPathsDoNotWait`](../../lab/sim/service/bug_open_test.go) |
+| N-phone-32 | [`TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne`](../../internal/core/phone/bug_rescue_test.go) |
+| N-phone-34 | [`TestFansOnWeakPathsShedNoMoreThanTheyMust`](../../lab/sim/service/bug_open_test.go) |
+| N-phone-63 | [`TestAWeakSpareStallsNoFanOnAnyNetwork`](../../lab/sim/service/bug_paths_test.go) |
+| N-phone-73 | [`TestFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene`](../../lab/sim/service/bug_wild_test.go) |
+| N-plan-2 | [`TestAPathThatHasHealedIsSoonUsedAgainUnderJitter`](../../lab/sim/service/bug_open_test.go) |
+| N-plan-10 | [`TestWeakPathsAreNotReadTooHighUnderLongJitter`](../../lab/sim/service/bug_open_test.go) |
+| N-plan-14 | [`TestFansAreFairTenSecondsAfterABlackout`](../../lab/sim/service/bug_paths_test.go) |
+| N-plan-17 | [`TestViewersWhomAnotherLinkHoldsBackLowerNobodysFloor`](../../internal/core/solver/bug_floor_test.go) |
+| N-players-5 | [`TestWebKitGTKPlaysOnAfterAnUnderrunOnFullCores`](../../lab/demo/players_test.go) |
+| N-players-9 | [`TestWebKitGTKPlaysOnAfterItsFirstPicture`](../../lab/demo/players_test.go) |
+| N-supply-3 | [`TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime`](../../lab/sim/bug_squeeze_test.go) |
+| N-supply-10 | [`TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork`](../../lab/sim/bug_squeeze_test.go) |
+| N-supply-13 | [`TestAnEdgeThatHangsWhileItIsSwampedStallsNobodyForLong`](../../lab/sim/bug_squeeze_test.go) |
+| N-tracks-1 | [`TestHlsJSShowsLiveCaptionsInStep`](../../lab/demo/commentary_test.go) |
+| N-trust-3 | [`TestAnEdgeThatSpeaksFirstTakesNoStockPlayerFromItsLink`](../../internal/core/controller/intake/open_bugs_test.go) |
+| N-trust-4 | [`TestOriginsSignWhichReplayAnAngleIsOf`](../../internal/core/media/open_bugs_test.go) |
+| N-trust-5 | [`TestAnEdgeThatHearsOnlyOtherEdgesAdmitsNoRevokedTicket`](../../lab/fans/missed_revocation_test.go) |
+| N-trust-6 | [`TestATicketThatIsGrantedElsewhereRunsNoSecondScreen`](../../internal/core/link/shared_ticket_test.go) |
+| N-trust-8 | [`TestAStockPlayersAddressDoesNotStandForItsFansPhone`](../../internal/trust/open_bugs_test.go) |
+| T16-3 | [`TestGuestsOnAnOverfullRadioStallNoWatcher`](../../lab/sim/guest_test.go) |
+| T34-2 | [`TestAPlayerOnASingleRungIsToldOfOtherEdges`](../../internal/edge/hlsserver/one_rung_test.go) |
+| T42-1 | [`TestWatchersWhoWereNotHeardOutlastAChangeOfLeader`](../../internal/core/solver/absence_test.go) |
+| T59-3 | [`TestTwoProcessesOfOneEdgeKeepTheirConnections`](../../internal/net/relay/server_test.go) |
+
+## How often promise 5 breaks
+
+| Runs | That broke it |
+|---|---|
+| Simulated, random Wi-Fi | [13 of 200](../borrowed-airtime.md#new-seeds), and 13 of 100 in v0.5.3 |
+| Simulated, busy Wi-Fi | [8 of 16](../runs-on-sparse-radios.md#new-seeds) |
+| Simulated, extreme wired venues | [8 of 150](../promise-5-at-v0.5.3.md) |
+| Simulated, ordinary wired venues | [0 of 222](../borrowed-airtime.md#new-seeds) |
+| Drilled, the full hall on edges | [0 of the last 3](../where-the-time-goes.md#the-third-table), and 1 of 3 before on a busier host |
+| Drilled, the full hall on Wi-Fi | [2 of the last 3](../where-the-time-goes.md#the-third-table), and [4 of 4](../where-the-time-goes.md#on-wi-fi) before, on machines that fell behind at times |
+| Drilled on separate machines, with two rooms | [1 of 1](../real-servers.md#3-the-race-meeting) |
+| Drilled, small halls on Wi-Fi | [1 of the last 3](../main-job.md#the-runs-for-v050), in which the machine fell behind, and [2 of 3](../drill-edges-and-radios.md) before |
+| Drilled, with a process for each link | [One match night, and 3 of 12 ordinary evenings](../cost-of-the-mends.md) |
+
+Most of the drills' breaches were not traced, and have no test. Nor have three of [the check of v0.5.2](../check-of-v0.5.2.md).
+
+| Bug | How often, in the hall of its test |
+|---|---|
+| N-link-5 | About one evening in 25 |
+| N-link-16 | About one in 20 |
+| N-phone-63 | About one in 100 |
+| N-chance-1 | One in ten in the worst such hall, and 1 to 3 in 100 in others |
+| N-supply-10 | About one in 80 severe overloads |
+| N-tracks-1 | One run of seven |
+
 ## Lost data and wrong answers
 
 | Id | What happened | State |
@@ -626,7 +712,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T57-1](T57-1-healed-fans-stay-dark.md) | A fan whose path had healed stayed dark on an idle wire | Mended |
 | [T57-4](T57-4-killed-apps-at-a-lone-edge.md) | At a lone edge, killed apps kept their places for 32 s | Mended, but for the first 10 s of the fault |
 | [T59-3](T59-3-two-processes-of-one-edge.md) | Two processes of one edge throw each other off | **Open** |
-| [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
 | [T59-1, -2, -4, -5, T63-3](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |
 | [T62-1](K24-witnesses-in-the-status.md) | `can-stop` counted a witness with two names twice | Mended |

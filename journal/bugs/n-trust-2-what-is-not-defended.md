@@ -1,6 +1,6 @@
 # N-trust-2 to -8: gaps of the threat model that had no test
 
-**Found by** an audit of the manual and the journal. Each now has a marked test, which [the known issues](../../docs/known-issues.md#security) name. All are open, and no mend was tried.
+**Found by** an audit of the manual and the journal. Each now has a marked test, which [the known issues](../../docs/known-issues.md#security) list. All are open, and no mend was tried.
 [The limits of the defences](../limits-of-the-defences.md) has the arguments, and [a review](../second-review-of-v0.5.3.md#the-limits-of-the-defences) says which of them hold.
 
 | | Cause | A mend would take |
