@@ -32,3 +32,27 @@ A replay's doubts never shrink, so it may warn of footage that was put right lat
 
 Three things stayed silent, until [sources' own times and the label for arrival](stated-capture-times.md). A camera that is late from its first picture is one on a slow route. So is [one with no stamps](bugs/T14-2-late-after-a-hole.md#late-for-over-a-minute) that stays evenly late for over a minute.
 And since a camera's clock may drift by a millisecond a second, a lasting delay of up to 0.16 s can pass for that.
+
+## The exact rules
+
+[The manual](../docs/video-in.md#capture-times) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+| In doubt | For how long | What helps |
+|---|---|---|
+| A camera that has fallen over 0.1 s behind, or has lost pictures and hidden that in its time stamps | Until it catches up, which also puts its times right, or connects anew. With no time stamps, or with stated times, for a minute at most. | A better route. Restart the camera. |
+| An encoder that is short of processor time | While pictures wait for it. If it started so, dates other than those of MPEG-TS and FLV are late until it has caught up. | More cores, or a faster `preset` |
+| Bare H.264, HEVC or JPEG, which has no time stamps | About 12 s, while its rate is measured. It also comes on 2 s later. | `source_fps` |
+| A URL that states no length, and comes so fast that it is taken for a recording | Always | `source_kind` |
+| Under 10 pictures a second | Always | A higher rate |
+| A playlist whose segments have come 0.1 s off their times | Until the dates have followed, by 1 ms a second. Beyond 0.3 s, until it connects anew. | Restart the camera |
+| DASH of low latency with no `SegmentTimeline`, or whose segments cannot be found by a list or a number | Always | A timeline, or HLS |
+| Sound that may have moved, after a step in one track's time stamps | Until the other track follows. The encoder logs it. In a camera's first seconds, a gap in the sound alone counts too. | Restart the camera |
+| A camera that drops while it calibrates | For that footage | Stated times |
+
+### Limits
+
+In each case two different events send the same bytes at the same instants. Kestrel takes the likelier.
+
+- **A delay looks like a loss that the time stamps hide**, unless the camera states its times. A backlog after such a loss, and the 10 s after one of under 0.2 s, get early times and are flagged. A camera that stays late gets late ones. If it was late from its first picture, only the label "by arrival" warns of that.
+- **A camera that drops within about 4 s**, or before it has sent its backlog, has no capture times unless it states them. MPEG-TS and FLV need only 1.5 s beyond their backlog. Such footage is in no other camera's cut, which says so.
+- **A wrong step in one track's time stamps looks like a correction**, if it is of the sound and under 0.1 s, or takes a track that lags ahead by under twice its lag. It is believed, so the sound moves by that much, and the camera is flagged.

@@ -33,7 +33,7 @@ of each record. Each check caught a doctored copy of seed 26. From seed 23 on, p
 
 - **`wire`.** A link got 1.27 times its rate over 2 s, where 1.25 is promised. Its sender had been cut off from everything for 4 s. That edge wrote about 500 kB in the first second and then next to nothing, so it must have been its kernel that sent as much when the cut healed,
   beside the new sender. No edge wrote more than it declared. This is not mended, and we did not try an older build.
-- **`withdrawn_stay_gone`.** A short name was withdrawn with no majority, and the answer said that the take was only [held](../docs/video-in.md#expiry-and-withdrawal). Only the origins' own lists showed it, marked so. The checker is older than that rule.
+- **`withdrawn_stay_gone`.** A short name was withdrawn with no majority, and the answer said that the take was only [held](../docs/replays.md#expiry-and-withdrawal). Only the origins' own lists showed it, marked so. The checker is older than that rule.
 - **`starts`.** Of the seven taps that waited over 2 s at that time, six had been told that there was no place. The checker does not know of places.
 - **Promise 5 was hardly judged.** The last five runs shared three cores with other work, and the checker excused from two fifths to nearly all of their time. Without that excuse, seeds 23 and 27 held, and nine steady waits of up to 2.6 s in seeds 24 and 26
   came as a camera ran 2 s or more behind.

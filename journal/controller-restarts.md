@@ -159,3 +159,31 @@ connects. It refuses their plans, and they then climb above it.
 
 The embedded store reads its certificate and key from `data/etcd-keys`, a copy of those that the controller last accepted.
 So `data` is as secret as `keys`, and a reload that cannot write the copy is refused.
+
+## The exact rules
+
+[The manual](../docs/controllers.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+Otherwise a majority must prove that their disks are current. A note in `/dev/shm` proves that across a restart of the process, so give a container the host's `/dev/shm`. A reboot ends the proof.
+
+| One of three is away, and then | Plans |
+|---|---|
+| Another's process restarts, within 10 s, or the two are cut apart and meet again | Resume at once |
+| It stops for longer, or both others restart within 10 s | Resume once enough [witnesses](../docs/controllers.md#drains) answer: three of four or five, and with five controllers four, or five of six or seven. With no witnesses, at once |
+| Both others stop for over 10 s, or another's machine reboots | Wait |
+| Another's clock is stepped while it has no majority, or it restarts after a `chown` of its data | Wait |
+| Another's disk is empty, old or damaged | Wait |
+
+Each controller also keeps a copy. Wherever the store meets a witness, a copy or a [backup](../docs/operating.md#backup-and-restore), **a drain or a revocation stands unless an undo has named it**. No clock decides that.
+An undo names those that the store had at the time. So if one comes back with a machine that was away, or with a backup, undo it again.
+The last 10,000 undos of revocations are kept, and 500 for each link and edge. A copy from before an older one brings its drain or revocation back.
+
+### An existing etcd cluster
+
+List its endpoints under `etcd` in the venue file. Give Kestrel a cluster of its own, since the leader compacts its history every 3 s. Set `--heartbeat-interval 20 --election-timeout 200`, or an election can outlast the grants.
+Its disks are then your concern: Kestrel cannot stop a member from voting with an old one. If it loses drains or revocations, the witnesses and the controllers put them back. Under three machines, the controllers that have a `peer` address are the witnesses, and a majority of them confirms a change. With none, only the one that took it has saved it.
+A controller with an empty disk waits until it hears one that has a copy, or all of them, and says what to do.
+
+To move to another cluster or `prefix`, or to or from the embedded store, stop every controller while they are well, and start them all with the new file. They carry the drains, the revocations and the epoch across, and wait until all have moved, or for `kestrel resume`. Other endpoints of the same cluster are no move. One with no `peer` address cannot be waited for, so change no drain or revocation until it runs.
+The last plan stays behind, and is solved again. Give a controller that has missed the move the new file before it starts. Otherwise it plans on the old store, and says that its drains and revocations are not yet confirmed. A revocation there gives the edges that store's list until it has moved.
+A store that another venue has used, or this one under a release before v0.5.3, is refused. `/readyz` then says how to keep either side's or both sides' drains and revocations.

@@ -112,3 +112,18 @@ it, the command fails. It also warns if the
 short name was never settled, since the absent origin may have a second replay of that name.
 
 Withdrawing a camera's feed drops all its footage, also any that only an absent origin has. It returns as a new take with the first segment that was filmed wholly afterwards. That is within two segments, and the `delay_ms` that those pictures take to arrive.
+
+## The exact rules
+
+[The manual](../docs/replays.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+If an encoder came back with other settings during the play, the shorter piece is a further angle, such as `goal-1.net.2`, and the answer says so.
+If the video had not arrived yet, or an origin was cut off, a new cut under another name may get it all. If the named camera has none of the play, another leads.
+
+A cut whose end is up to 5 minutes away waits for it, if the whole play fits in `window_seconds`. Otherwise it has what there is, and says so. The caller does that waiting, so a script whose controller fails repeats its request at another.
+
+A download is a fragmented MP4 of the highest rung, with the first sound and no captions. It is not encoded again, so a segment that lacks that rung has its next lower one. Unless the take is [switchable](../docs/api.md#switchable-takes), all segments then do.
+
+A cut waits up to 5 s, plus the longest `delay_ms`, for every camera's video, up to 10 s for provisional dates, and up to 2 s to learn whether late pictures catch up. Leave a slow camera out of `--angles` to be quicker.
+
+**A cut is safe to repeat.** The desk retries by itself: if you close it meanwhile, check the list before you cut again. For the command, use the same camera, name and title. A repeat with no `--to`, or with relative marks such as `12s`, is refused if the first run is known to have succeeded.

@@ -43,3 +43,14 @@ A tester found that closing them only suspended their tickets. `init` now dates 
 Those stalled for 0.41 to 1.49 s in nine runs. Now viewers with no grant who are a part's time behind give way to granted ones who are about to run dry, and the stall is 0.19 to 0.30 s in six.
 To put all granted viewers first would delay those who tap from cold at a goal. Two simulated evenings, one on Wi-Fi and one with faults, have the same waits and quality as before.
 A viewer is a newcomer only for a grant's life. With no such limit, a fan who was waiting for room never started on one of 200 simulated networks.
+
+## The exact rules
+
+[The manual](../docs/doors.md#when-an-edge-cannot-tell) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+| The edge | Holds | Until |
+|---|---|---|
+| Has just started, or stood still for over 1.5 s | All tickets | It has heard the controllers that it can reach, for 3.6 s at most |
+| Cannot read its saved revocations, or finds them damaged | All tickets | The disk or a controller gives them |
+| Has just started, or stood still for a minute | Tickets that rest on `jwks` | The URL answers or fails, for 10 s at most |
+| Has never had an answer from the present `jwks` | Tickets of unknown keys | It has |

@@ -80,3 +80,29 @@ The drill of a power cut still passed when the returning server was not told of 
 - **The last hop is not shaped.** A phone whose link is on another machine gets the real network's delay twice. So `--network-delays` is refused with edges.
 - **A power cut must silence the machine first.** If only its processes die, their sockets may still say goodbye through the tunnel.
 - **Rooms** are refused, since nothing tells the nodes of them. Without that field a room's failure plays as a fault on each of its nodes.
+
+## The exact rules
+
+[The manual](../docs/drill.md#on-many-machines) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+`--place` is the machine's position in `--hosts`, from 0. `--start` is about a minute ahead. Clocks need only agree within an hour, or a minute with radios.
+The machines need VXLAN in their kernels, and talk on TCP port 6999 and UDP port 6998. Anyone who reaches the latter can send into the hall, so keep them on a private network.
+
+| In the order of `--hosts` | |
+|---|---|
+| The first | The feeds, the locator and the judge. It gets all the records. |
+| One for each controller, then each origin | They share if there are too few. |
+| The edges | Or the links, in a scenario with no edges. |
+| The last `--crowd-hosts` | The viewers, and the shared wires and radios nearest to them. |
+
+`--server-hosts N` instead gives each of N machines a controller, an origin and an edge, and all the rest to the crowd. In a scenario with `rooms`, each room gets servers of its own.
+A link with [several senders](../docs/rooms.md#a-link-with-several-senders) is one wire for each shard, on the machine of its phones. A scenario's link may have `senders` too.
+Real machines have needed 4 cores for the first, 2 for a controller and 8 for an origin at 9,000 viewers, 4 for each 300 Mbit/s sent, and 4 for each 150 phones. That was measured without the tunnels.
+The verdict has a line for each machine's load. If any one did not keep up, the waits and the quality do not count.
+
+- **Each link is shaped, delayed and counted on one machine**, which all edges' packets for it pass. So no link can be faster than one machine. A full shared wire drops what exceeds 256 packets for a path, and holds no socket back.
+- **Phones get packets 50 bytes smaller than the machines' MTU**, up to 16 KiB, or 1,500 bytes if any link is lossy. Give all machines the same MTU: 1,550 for the usual packets. Larger ones cost less, but flatter the waits.
+- **The real network's delay adds to the scenario's.** With no edges, `--network-delays` says that your network has the scenario's, and the drill adds none.
+
+With `--power-cuts`, apply each `kill` yourself by silencing that machine and cutting its power within a second, and rerun the command when it is back. The scenario must kill all of that machine's nodes together.
+With `--machines` too, the drill cuts off and kills the namespace for you, which loses no unsynced writes.

@@ -77,3 +77,40 @@ opens a second connection, and keeps the first until the second has been welcome
 
 An edge that returns gets links back after 2 s, or after 10 to 60 s if it had failed its phones. One whose video came slowly stays empty until it has kept up with a camera.
 A phone leaves a silent edge within a second, or within four if its other paths carry it meanwhile. Any edge finishes its segment and serves the lowest rung. The sender leaves such edges the room that their phones need.
+
+## The exact rules
+
+[The manual](../docs/edges.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+**A link is never booked twice.** Its next sender gets no grants until the last one's have been given up or have expired.
+Fans do not wait for that. A phone with no other path leaves a silent edge within a second, and tries a third if the backup is silent too. Any edge serves it the lowest rung. Its place on the link is kept for 5 s meanwhile. The next sender leaves that much of the link unused, since the silent edge may be only cut off.
+
+Edges also tell each other what they use of each link, at their `address`. So they share [one budget](../docs/promises.md#their-exact-sense) even with no controllers.
+
+While the controllers are down, viewers who were watching have priority, also at the next edge. Free places go to the others in the order in which they came. If a link falls short, as when a crowd roams onto a radio, the last to come stall or wait, and on a wire they get their places back before any newcomer.
+A newcomer may wait beside idle room for 5 s after an edge falls silent, or for 32 s at an edge that has just lost all other servers.
+
+### An edge that is removed or renamed
+
+An edge that still runs after it has left the venue file sends phones and stock players to the others, and after 2 s no video. It learns that from the controllers, and remembers it across a restart. It is then not ready, and says why. Until they have spoken, edges whose venue files differ share each link, as others do.
+
+Only one process at a time gets the grants of an edge's `id`, and the status warns of a second. If you rename an edge or move it to another machine, the new process gets them after 2 s. A link moves there only once most of its phones know the new address. The old one sends phones on or, if there is no other edge, serves the lowest rung on a fifth of each link until you stop it. Controllers know the new machine by the address that it calls from. If that is neither its `address` nor its `public`, it waits until the old process has stopped.
+
+### A partition between servers
+
+An edge that reaches one origin and not another has any edge that reaches both carry that connection. Fans then notice nothing.
+
+If no edge can, a camera or a replay may be on only one side, and the plans on the other. An edge that misses an origin tells its phones which cameras have stopped there, and which names it has never heard of. They ask the other edges, and move to one that shows the video, signed by an origin.
+That can cost one stall of a few seconds, and up to a minute for a camera that was off for long. They play the lowest rung if that edge has no plans, and return once their sender has the feed.
+Pages and the gateway list what either side has, but for what one has withdrawn.
+
+The sender lets only as many go as the link has places for, counting a whole place on each link of a phone, and sets those places aside, also across its restart. The rest wait.
+
+Stock players [do not move](../docs/players.md#stock-hls).
+
+### Limits
+
+No edge can tell a server that is cut off from one that is dead. So:
+
+- **In a full partition, each side may fill a link.** Only one side has grants, and the other serves the lowest rung to all who reach it. Apps and pages move so that the sum stays within `kbps`. Stock players and hostile phones may stay, and each side then sends up to that much, as far as the wire carries it. They share one budget again within a second of hearing each other.
+- **A killed app can keep its place** while a server is dead and its camera is off, since it may have moved beyond a partition. That lasts 32 s. With no controllers, it lasts until they, the server or the camera return.

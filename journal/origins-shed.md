@@ -52,3 +52,22 @@ One run with the same cores and origins that were not short had quality 0.58 on 
 - **At 30% the base alone nearly fills the origins**, even at two parts a call. One stream for each camera in place of calls, and one announcement for several cameras, would cut that. Controllers' calls to the witnesses also open a connection each while they are slow.
 - **The window is 30 s**, so the top rungs of a longer shortage are never filled in.
 - **An origin's gigabyte is its window**: 620 MB for six cameras, and the replays that are being watched. That was left.
+
+## The exact rules
+
+[The manual](../docs/video-in.md#when-an-uplink-or-an-origin-is-short) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+| Gives way | Then |
+|---|---|
+| First | The filling in of older footage. Uploads, copies between origins and the top rungs of cuts slow to a third, if at least half of the cameras are affected. |
+| Next | Cameras that nobody watches, and rungs that the other origin is getting. |
+| Next | The top rungs of watched cameras, one by one. Fans get the highest that is left. |
+| Last | The second lowest rung. |
+
+The encoder logs `holding back the top rungs`, and `every rung is live again` about 5 s after the shortage has ended. Nothing needs to be set.
+
+- **Held rungs are filled in** for cuts and rewinds, at up to 1.5 times the ladder's rate, while they are within `window_seconds`. Footage that leaves the window first keeps only its lower rungs, which the encoder logs.
+- **A cut plays at once** with the rungs that there are, and gains the others as they are filled in. An origin that restarts meanwhile gains them only by copying from the other.
+- **Held rungs are only in the encoder's memory.** When it is stopped it sends them for up to 20 s, the lowest first, and logs each seq that has lost some. A crash loses them all. `kestrel replays` and the console say how much of a cut lacks its top rungs.
+- **An origin that is short of processor time** is sent two parts at a time, which adds 0.2 s to the delay.
+- **An uplink needs** the lowest rung and the sound once for each origin, and twice the whole ladder for nothing to be held back.

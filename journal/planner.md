@@ -25,3 +25,17 @@ Of the 30 evenings on radios that it called enough, none had a stall over a seco
 `busy-wifi` has dead radios, fans who flee and unlocated phones, none of which the planner models, and both of its evenings broke a promise or a rule. `TestThePlannerForetellsAnEvening` holds three halls to 15%.
 
 **Not built.** Uneven crowds within a stand, and a radio's neighbours: the venue file says nothing of where a radio hangs.
+
+## The exact rules
+
+[The manual](../docs/planning.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+It seats made-up phones, and has the controllers' own solver plan for them, on nine tenths of each link. **It has been held only against the simulator**, whose radios rest on the same assumptions:
+
+| Simulated evenings | The typical bitrate that played, over the planner's |
+|---|---|
+| Wires, 10 evenings | 1.04 to 1.05 |
+| Radios with 0 to 40% of other traffic, and 10 to 110 fans each, 40 evenings | 0.89 to 1.17 |
+| Match night with goals, faults and uneven crowds, 6 evenings | 0.84 to 1.03 |
+
+It takes it that fans are spread evenly over a stand's links, that phones' rates are log-normal with two thirds within a factor of 1.65, and that radios do not disturb each other. A crowded corner gets less. [Walk the venue](../docs/walk-test.md) to see what real phones get.

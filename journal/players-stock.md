@@ -179,3 +179,21 @@ These are the worse of two runs, on eight cores that were 55 and 72% busy. The l
 and at each change of its grant. It does the same [on any web server](bugs/h18-vlc-and-webkit.md), so give it one rung, as `2/index.m3u8`. On cores that other work has filled, [most of the others fall short too](players-stock.md#the-runs).
 
 Sound is not checked, no link fails, and the door stands in for each player's own TLS.
+
+## The exact rules
+
+[The manual](../docs/players.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+It plays one feed at a time, and stops 15 s after the last request. A player can pause and seek in a replay. To rewind a camera, open `main/index.m3u8?back=10`, which starts 10 to 12 s behind live, or as far as the origins keep it and the ticket opens it. It skips any time that the camera was off, and after a blackout it is live: to go back again, ask for another number. It renews a ticket that it got at open doors. If you gave it one, restart it with another when that has ended.
+
+An unknown feed gets 404, after 6 s if it is a camera that has been withdrawn and may return. The gateway waits 1.5 s for an edge that hangs, and then answers 503 unless two others deny the feed.
+
+`--links %wlan0,%wlan1` opens a path over each interface or local address. Name a link that has its own address as `NAME%wlan0`. The gateway answers only to its address, `localhost` and the host in `--listen`.
+
+- A segment may [lack a higher rung](../docs/api.md#tracks). A player that names that rung gets 404, and must change down. ffmpeg and mpv cannot, so they are sent the next lower one if the take is switchable.
+- With several sounds, these playlists' variants are silent, and each sound is a rendition. An edge sends renditions outside the plan, at up to 1.5 times a track's rate for each ticket. A bare media playlist always has the first sound inside.
+- Give each player one of these addresses, never one from inside another player's playlist.
+- For `TICKET`, use what follows the ticket's `~`, which keeps its secret from the edge. `kestrel ticket --for ID` makes one that is valid at a single edge, and so gets no failover.
+- If an encoder returns with other settings and its take is not switchable, ffmpeg and mpv lose a picture. The edge knows them by their `User-Agent`: with another, they are garbled until they are reopened. After a camera drops, hls.js and Shaka may stand for 3 s once it is back.
+- `FEED` is a [short or a full name](../docs/replays.md#names). Under a short name, the playlist goes on when the encoder restarts, from whatever seq, and every edge gives a segment the same number. A player that is opened just after the camera is withdrawn waits up to 6 s for it.
+- Parts last 200 ms, whatever the feed's own do. `PART-HOLD-BACK` is the feed's `live_delay_s` or 0.6, whichever is more, and `PROGRAM-DATE-TIME` is the capture time. Players without low-latency HLS are about 6 s behind the camera. Expect that of Apple's too, since edges speak only HTTP/1.1.

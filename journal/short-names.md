@@ -45,3 +45,33 @@ A withdrawal goes on calling an absent origin for 8 s after its caller has the o
 An operator's word that a replay is a play of its own now refuses any call that came from a short name.
 
 `TestALateCallForAShortNameSparesAReplayThatHasBeenOfferedSince`
+
+## The exact rules
+
+[The manual](../docs/replays.md#expiry-and-withdrawal) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+A withdrawal takes effect at once. It is **confirmed** when a majority of the controllers have saved it too, and until then the command and the console say "not yet confirmed". It reaches them by itself when they return. To check, repeat it with the full name.
+An origin that starts asks a majority of the controllers before it offers the replays on its disk, so a confirmed withdrawal holds however old that disk is. With no majority it waits 3 s, and for every other origin. Cameras and new cuts never wait.
+
+A short name withdraws one replay at most. An origin that is away or slow keeps any other replay of that name. If the replay was made while an origin was away, that one may have used the name too:
+
+| While that origin is still away | The short name |
+|---|---|
+| The controllers or an edge know of another replay of that name | Is refused, with both full names |
+| A majority of the controllers know of none | Withdraws the replay |
+| There is no majority | Only holds it, and deletes nothing. It keeps only its full name. |
+
+The controllers cannot know of a cut that was made with no majority, as on a server that was cut off. The short name then deletes the replay that is listed, with a warning. The other is held when its origin returns.
+If only an absent origin has the replay, give its full name: `kestrel replay` printed it, as does `printf 'goal-1~%012x' TAKE` with the `take` from `/v1/feeds?all`.
+
+A cut that is repeated while an origin is away can leave two takes. They are listed, counted and edited as one replay.
+
+| The request | Fans get | Withdrawing it |
+|---|---|---|
+| Gave the time of its end | The longer take | Deletes both, once the origins meet |
+| Ran up to now, or had relative marks, and was repeated within 5 minutes | The later take | Deletes that one, and **holds** the other |
+
+Without a `key`, a cut is no repeat of one that was confirmed and that it shares no footage with. Both are listed.
+
+A held replay stays on disk, but is not listed and does not play. Any cut that was made while an origin was away is held if it later meets a withdrawal of its name, since it may be the withdrawn play.
+`kestrel replays` warns of each. An angle can be held alone too. Give the full name to `kestrel withdraw`, or to `kestrel offer` if it is another play. Otherwise it expires in its turn.

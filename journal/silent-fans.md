@@ -17,3 +17,14 @@ So the two signs of a way back, and the size of a crowd, remain. But they now on
 
 **Cost.** A call a second between each two controllers, and an entry for each fan who has left in the last 15 minutes. An app that is killed while its edge is paused counts as silent.
 So does an app of an earlier release whose fan stops watching during a fault. Controllers of different releases exchange nothing, so an upgrade forgets who was cut off.
+
+## The exact rules
+
+[The manual](../docs/api.md#fans-who-are-cut-off-or-gone) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+They count as `cut_off` until there are signs that they could return, and then as `unheard`, which does not change the verdict. There are two signs: other phones have reached the link for 15 s on end, and an edge that fell silent with them has been back for 15 s.
+
+| Fans who fell silent | Need |
+|---|---|
+| A tenth of a link's at once, and at least three, of whom half are still away | Both signs |
+| Any others | Either sign |

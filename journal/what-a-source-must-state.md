@@ -35,3 +35,35 @@ HEVC's separate fields shook when both were shown: a still slope went between le
 The old test of gaining was 1.5 times the speed, so a recording at 1.3 played at 1.3. It is now 1.1. The cost is that a camera with 3 s in store, on a wire of 1.3 times its rate, comes on after about 11 s, and not at once.
 
 An ended playlist plays only if it, or the venue file, says that it is a recording. The mark in the encoder's folder was to go too. It stays for a packager that calls its playlist `VOD` at the end, which a restarted encoder would otherwise play again.
+
+## The exact rules
+
+[The manual](../docs/video-in.md) says what to rely on. These are the cases behind it, as of v0.6.0.
+
+| A source's | Becomes |
+|---|---|
+| Sound | The first two channels of the first track, or what `sound_track` and `sound_channels` pick. A feed can have [several](../docs/encoders.md#commentaries-and-captions). **Further channels are mixed in only if the source states that they are surround sound**, such as 5.1. Four channels never count as that, nor does SMPTE 302M or PCM by RTSP. To mix down 5.1 that is not stated, give its six channels: `[1, 2, 3, 4, 5, 6]`. Mono tracks of PCM in one language, as in MXF, are the channels of one track. `sound_channels` joins any mono tracks, except in MPEG-TS. Sound that does not decode becomes silence, and so does AC-3 or Dolby E that is carried as PCM. `kestrel publish` refuses both. It stays within 45 ms of the picture, by RTSP from the first sender reports on. Only MPEG-TS and FLV may change their tracks midway. |
+| Captions | CEA-608 becomes [a track of captions](../docs/encoders.md#commentaries-and-captions). |
+| Codecs, by RTSP | H.264, HEVC, AV1, VP8, VP9, MPEG-4, MPEG-2 and JPEG; AAC, Opus, MP2, MP3, AC-3, G.711, G.722, G.726, Speex and PCM; or MPEG-TS. Any other that ffmpeg takes plays too, such as H.263, Theora, raw video, Vorbis or AMR, but with only one sound. Beside pictures that are passed through, such sound becomes silence. |
+| Several sizes | The largest of a playlist that is fetched by HTTP, or of the first programme of MPEG-TS. Of those of 1080p or more, the smallest. |
+| Colours and shape | BT.709, deinterlaced, with black bars if needed, and on black where it is transparent. With a `frame_rate` of 50 or 60, each field becomes a picture. HLG and PQ are tone-mapped. If only the container of a recording declares them, its server must allow a second reader. |
+| Time stamps | The encoder's clock. Jumps do no harm. [Two kinds](../docs/video-in.md#limits) in one track alone move the sound. |
+| Gaps | A held picture for up to 0.5 s, and beyond that a hole in the feed. |
+
+By SRT, RTMP, RTSP or WHIP, each picture of progressive H.264 or HEVC is decoded as soon as its last byte has come. Interlaced video, MPEG-2, and H.264 with time codes wait for one more picture. B-frames add their own delay.
+
+A camera may drop and return, even in another format. It is **off the air** after 3 s without video, and disconnected after 5 s. One that stays silent on the next connections gets 10 s, and then 20.
+
+A live source has 2 s to list a picture first, as RTMP's metadata and WHIP's offer do. If it lists one later, the feed goes on with that. A camera whose picture is listed and does not come stays off the air, and so does a feed with `passthrough_kbps`.
+Such a feed has one sound, parts of 200 ms, and capture times by arrival. It is cut like a camera, and is an angle of other cuts. `kestrel publish` needs a picture.
+
+| The source | Is |
+|---|---|
+| States its length | A recording |
+| A playlist that has ended | Off the air, since a camera's looks just like a recording. It plays only if it says that it is one, as HLS of type `VOD` and on-demand DASH do, and this encoder has never seen it grow. |
+| Any other stream | Read ahead before it plays. It is live once it stops gaining on the clock, and a recording if it ends or gains 12 s first. If it does neither within 27 s, it is refused. |
+
+Set `source_kind` in these cases, which nothing else tells apart:
+
+- `recording`, if its wire is at most a tenth faster than it plays. Bare H.264, HEVC or JPEG needs that or `source_fps` up to 250 pictures a second.
+- `live`, if a camera's packager calls its playlist `VOD` at the end, or a camera of bare video answers with a file's headers.

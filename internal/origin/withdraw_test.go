@@ -23,7 +23,7 @@ func originsUnsynced(f *os.File) (pages uint64, err error) {
 	return stat.Dirty + stat.Writeback, err
 }
 
-// docs/video-in.md lists withdrawals on links' disks under what is kept "after a crash or a power cut".
+// docs/replays.md: confirmed withdrawals survive a crash. Links keep them on their disks too.
 func TestALinkSyncsTheWithdrawalsThatItSaves(t *testing.T) {
 	t.Parallel()
 	probe, err := os.Create(filepath.Join(t.TempDir(), "probe"))

@@ -77,7 +77,7 @@ func TestAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: the command names the origins that have it there, and warns of any other, and a full disk stops nothing.
+// docs/replays.md: the command names the origins that have it there, and warns of any other, and a full disk stops nothing.
 func TestACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
 	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.film("main")

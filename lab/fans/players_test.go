@@ -62,7 +62,7 @@ func TestAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
 	h.verdict("P55")
 }
 
-// docs/video-in.md: a full name stands for one take for ever, and it is all that `kestrel replay` confirms while an origin is away.
+// docs/replays.md: a full name stands for one take for ever, and it is all that `kestrel replay` confirms while an origin is away.
 //
 //suite:test quick
 func TestTheGatewayPlaysAReplayByItsFullName(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-// docs/video-in.md: withdrawing a camera drops its footage.
+// docs/replays.md: withdrawing a camera drops its footage.
 func TestAWithdrawnCamerasFootageDoesNotComeBack(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	began := h.now()
