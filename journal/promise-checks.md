@@ -480,3 +480,15 @@ Each change was read by someone who did not make it. A fault that is "caught" wa
 | The gateway beside a deaf and a hung edge has 5 s, not 2. A nameless player that is started again counts once, not twice. | **Looser**, both by intent, in tests that no release had. An older test needs the first wait, and the manual states the second. |
 | Three tests of the solver and of HLS numbers | They left with the designs that they tested, which no release had. T29-2 is marked. |
 | The rest | Names, wording, arguments, a camera that keeps filming, and two marks taken off. |
+
+## Which tests guard each promise
+
+| [Promise](../docs/promises.md) | Guarded by |
+|---|---|
+| 1 | The simulation, `TestFence`, `TestOneBudgetAcrossEpochs` |
+| 2 | The simulation, `TestNoOtherBytesPassForAPart` |
+| 3 | The simulation, `TestABadDiskNeverOutvotesThePlans`, `TestRandomFaults` |
+| 4 | The simulation, `TestWithoutAControllerTheLowestRungPlays`, `TestADelayedGrantIsNotFresh` |
+| 5 | Every drill's judge, `TestAFailingLinkCostsNoStall`, `TestPlansAreFairFourSecondsAfterAnyChange` |
+
+`TestEachPlantedBreachIsCaught` shows that each check of the witness can fail.
