@@ -134,20 +134,21 @@ func (v *Evidence) Check() *Findings {
 func byTime(a, b *entry) int { return cmp.Compare(a.T, b.T) }
 
 // date sets sentAfter, so that no rule has to allow for the network's delay. A link sends nothing before the greeting, nothing
-// of a viewing before its tap, no part before it is filmed, and everything in order.
+// of a viewing before the phone first subscribed to it, no part before it is filmed, and everything in order.
+// A tap's number will not do for the viewing's: the phone also begins viewings of its own on the wire.
 func (v *Evidence) date(tape []*entry) {
-	tapped, bound := map[int]float64{}, map[plan.LinkID]float64{}
+	subscribed, bound := map[int]float64{}, map[plan.LinkID]float64{}
 	for _, e := range tape {
 		var after float64
 		switch {
-		case e.Tap != nil:
-			tapped[e.Tap.Viewing] = e.T
+		case e.Subscription != nil:
+			subscribed[e.Subscription.Viewing] = cmp.Or(subscribed[e.Subscription.Viewing], e.T)
 		case e.Hello:
 			after = e.T
 		case e.Status != nil && e.Status.Viewing != 0:
-			after = tapped[e.Status.Viewing]
+			after = subscribed[e.Status.Viewing]
 		case e.Piece != nil:
-			after = tapped[e.Piece.Viewing]
+			after = subscribed[e.Piece.Viewing]
 			if began, live := v.start.Filming[e.Piece.Part.Feed]; live {
 				after = max(after, began+media.Position(0).Until(e.Piece.Part.position()).Seconds())
 			}

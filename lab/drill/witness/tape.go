@@ -193,12 +193,7 @@ func (p *phone) seconds(t time.Time) float64 { return record.Seconds(p.recorder.
 
 func (p *phone) now() entry { return entry{T: p.seconds(time.Now()), Viewer: p.id} }
 
-func (p *phone) Watch(feed string) int {
-	e := p.now()
-	e.Tap = &tap{Viewing: p.Phone.Watch(feed), Feed: feed}
-	p.recorder.write(e)
-	return e.Tap.Viewing
-}
+func (p *phone) Watch(feed string) int { return p.Seek(feed, viewer.Cue{Live: true}) }
 
 func (p *phone) Seek(feed string, cue viewer.Cue) int {
 	e := p.now()

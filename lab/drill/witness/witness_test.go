@@ -290,6 +290,25 @@ func TestASoundSeekBreaksNoRule(t *testing.T) {
 	}
 }
 
+// The link sent that status before its new epoch, and the tap that has the same number came after.
+func TestAStatusIsDatedByItsViewingOnTheWire(t *testing.T) {
+	v := newEvening()
+	late := &entry{T: zero + takeoverS + 1, Viewer: 2, Status: &proto.Status{Viewing: 2, Granted: v.status(0, 5).Granted}}
+	v.tapes[2] = []*entry{
+		{T: zero, Viewer: 2, Hello: true},
+		{T: zero + 5, Viewer: 2, Subscription: &proto.Subscription{Viewing: 2}},
+		{T: zero + takeoverS + 0.9, Viewer: 2, Tap: &tap{Viewing: 2, Feed: "main"}},
+		late,
+	}
+	if breaches := v.Check().breaches[linkGoesForward]; breaches != nil {
+		t.Error(breaches)
+	}
+	v.tapes[2][1].T = zero + takeoverS + 0.9
+	if v.Check().breaches[linkGoesForward] == nil {
+		t.Error("an old epoch in answer to a late subscription goes unnoticed")
+	}
+}
+
 func TestAShareThatIsShrunkAsRecordedBreaksNoRule(t *testing.T) {
 	v := newEvening()
 	v.shrink(450, 70)
@@ -345,6 +364,7 @@ func TestTheTapeHasWhatPassed(t *testing.T) {
 	p.hand(&viewer.Part{Header: header, Pieces: []viewer.Piece{{Link: 4, Video: []byte("ab")}, {Link: 5, Video: []byte("cd")}}})
 	p.Phone = silent{}
 	p.Leave()
+	p.Watch("main")
 	if err := recorder.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -354,7 +374,7 @@ func TestTheTapeHasWhatPassed(t *testing.T) {
 		t.Fatal(err)
 	}
 	tape, id, abcd := v.tapes[7], partID{"main", 3, 2, 0}, video{}.add([]byte("abcd"))
-	if len(tape) != 5 || tape[0].Status == nil || tape[4].Tap == nil {
+	if len(tape) != 6 || tape[0].Status == nil || tape[4].Tap == nil || !tape[5].Tap.Cue.Live {
 		t.Fatalf("the tape is %v", tape)
 	}
 	if good, forged := tape[1], tape[2]; good.Link != 4 || good.Piece.Take != 1 || good.Piece.Part != id || good.Piece.Video != abcd || forged.Piece.Part != (partID{}) {
@@ -368,3 +388,5 @@ func TestTheTapeHasWhatPassed(t *testing.T) {
 type silent struct{ crowd.Phone }
 
 func (silent) Leave() {}
+
+func (silent) Seek(string, viewer.Cue) int { return 1 }
