@@ -23,7 +23,7 @@ func TestAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer player.Close()
-	conn, err := sockets{Listener: listener, edge: newEdge(benchNode(t), time.Now(), &oneSegment{}, 1)}.Accept()
+	conn, err := (&sockets{Listener: listener, edge: newEdge(benchNode(t), time.Now(), &oneSegment{}, 1)}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -60,7 +60,7 @@ type edge struct {
 	store      store
 	describe   func(name string) (media.Description, bool) // as the store knows it
 	workers    []*worker
-	handshakes handshakes
+	handshakes *handshakes
 	refusals   *refusals
 	metrics    metrics
 	links      links
@@ -153,7 +153,7 @@ func workersFor(n *node.Node) int {
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(), obeyed: make(chan struct{}, 1),
-		handshakes: newHandshakes(workers), refusals: newRefusals(),
+		handshakes: &handshakes{free: runtime.GOMAXPROCS(0)}, refusals: newRefusals(),
 	}
 	e.locations = locations.NewServer(n, e.ratedRadios)
 	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)

@@ -107,7 +107,7 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer peer.Close()
-	conn, err := sockets{listener, newEdge(benchNode(t), time.Now(), &oneSegment{}, 1), nil}.Accept()
+	conn, err := (&sockets{Listener: listener, edge: newEdge(benchNode(t), time.Now(), &oneSegment{}, 1)}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

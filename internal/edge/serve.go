@@ -81,14 +81,14 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		s := hello.Conn.(*socket)
-		if s.abandoned() {
+		if !s.beginExchange() {
 			return nil, net.ErrClosed
 		}
 		own := config.Clone()
 		own.KeyLogWriter = &s.transcript
 		return own, nil
 	}
-	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); ctx.Err() == nil {
+	if err := inbound.Serve(server, tls.NewListener(&sockets{Listener: listener, edge: e}, config)); ctx.Err() == nil {
 		return err
 	}
 	<-closed

@@ -3,6 +3,7 @@ package edge
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,12 +25,18 @@ const heardBytesPerSecond, heardBurstBytes = 16 << 10, 128 << 10
 // sockets is a listener whose connections are sockets, and have passed admission.
 type sockets struct {
 	net.Listener
-	edge    *edge
-	stopped <-chan struct{}
+	edge     *edge
+	accepted int
 }
 
-func (l sockets) Accept() (net.Conn, error) {
+// acceptsInARow take about as long as a key exchange, with the reading of their hellos. The kernel may have thousands.
+const acceptsInARow = 8
+
+func (l *sockets) Accept() (net.Conn, error) {
 	for {
+		if l.accepted++; l.accepted%acceptsInARow == 0 {
+			runtime.Gosched()
+		}
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
@@ -43,10 +50,6 @@ func (l sockets) Accept() (net.Conn, error) {
 		if s.caller != nil {
 			l.edge.unasked.Add(1)
 			s.unasked.Store(true)
-			select {
-			case l.edge.handshakes <- struct{}{}:
-			case <-l.stopped:
-			}
 			return s, nil
 		}
 		_ = s.tcp.SetLinger(0)
@@ -72,6 +75,7 @@ type socket struct {
 	written, promised atomic.Int64
 	ticketed          atomic.Pointer[rate.Limiter] // the allowance of the viewer whose ticket it last showed
 	unasked           atomic.Bool                  // it counts in the edge's
+	exchanging        atomic.Bool                  // it has one of the handshakes' cores
 	paid              atomic.Bool                  // the answer that is being written has had its turn in a pageWriter
 
 	writing sync.Mutex // keeps the bytes in order, and guards corked
@@ -101,6 +105,7 @@ func (s *socket) asked() {
 
 func (s *socket) Close() error {
 	s.asked()
+	s.endExchange()
 	s.leaveLobby()
 	return s.Conn.Close()
 }
@@ -123,6 +128,7 @@ func (s *socket) Write(b []byte) (int, error) {
 		*held = append(*held, b...)
 		return len(b), nil
 	}
+	s.endExchange()
 	s.transcript.Sent(b)
 	before := s.written.Add(int64(len(b))) - int64(len(b)) // after a short write the connection is of no more use
 	if video := min(s.promised.Load(), int64(len(b))); video > 0 {

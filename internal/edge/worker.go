@@ -143,13 +143,13 @@ func (w *worker) run(ctx context.Context) {
 	due := time.NewTimer(core.TickEvery)
 	defer due.Stop()
 	var settled *venue.Venue
-	var ticked time.Duration
 	for slot, over := w.now()/plan.Slot, false; !over; loop.Turn() {
 		select {
 		case <-due.C:
 		case <-w.roused:
 		}
 		var slots []endedSlot
+		w.handshakes.seize()
 		w.tell(func(began time.Duration) {
 			if v := w.node.Venue(); v != settled {
 				settled = v
@@ -169,14 +169,13 @@ func (w *worker) run(ctx context.Context) {
 			took := w.now() - began
 			w.took.Add(int64(took))
 			w.core.Governor.Took(took)
-			if w.core.Governor.Crawling() { // as many as would fill its ticks would keep it from reading its plans
-				ticked = began - core.TickEvery
-			}
-			w.allowHandshakes(began - ticked)
-			ticked = began
 			w.thrifty.Store(w.core.Governor.Thrifty())
 			w.resting.Store(w.resting.Load() && len(w.core.Links()) == 0)
-			due.Reset(w.untilTick(began, took))
+			pause := w.untilTick(began, took)
+			if w.handshakes.release(time.Now()) {
+				pause = max(pause, min(took, longestYield))
+			}
+			due.Reset(pause)
 		})
 		for _, s := range slots {
 			w.record(s)
