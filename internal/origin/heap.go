@@ -24,7 +24,7 @@ func boundHeap(ctx context.Context, n *node.Node) {
 	for was := [2]int{}; sleep.For(ctx, plan.Slot); {
 		metrics.Read(sample)
 		live := int(sample[0].Value.Uint64())
-		percent := min(max(100*garbageBytes/max(live, 1), 5), 100)
+		percent := min(max(garbageBytes/max(live/100, 1), 5), 100)
 		limit := max(n.Venue().WindowMB<<20+memoryBytes+spareBytes, live*11/10+spareBytes/2)
 		if now := [2]int{percent, limit}; now != was { // setting either stops the world
 			debug.SetGCPercent(percent)
