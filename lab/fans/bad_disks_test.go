@@ -1,3 +1,7 @@
+// The FUSE library behind baddisk does not compile as 32-bit code, as which make mobile builds this package.
+
+//go:build !386
+
 package fans
 
 import (
