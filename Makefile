@@ -15,8 +15,8 @@ SEED ?= 1
 RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-faults restless nights page
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
-# The source of v0.4.0, from which test-install upgrades.
-RELEASED ?= f23da6c
+# The releases from which test-install upgrades, and their commits.
+RELEASED = 0.4.0:f23da6c 0.5.3:a861d372
 
 PLAYER_MODULES = lab/demo/testdata/players/node_modules
 
@@ -107,13 +107,13 @@ restart: build ## Restart every node in turn under 900 fans at real rates, and f
 	bin/kestrel-lab drill runs/restart.json.gz --out runs/restart --restart-from 15
 	bin/kestrel-lab check runs/restart | grep -x 'stall_max_s *0'
 
-test-install: bin/nfpm ## Install, change and upgrade a venue of containers with the playbook while fans watch; needs root
+test-install: bin/nfpm ## Install, change and upgrade a venue of containers with the playbook while fans watch; RUN picks tests. Needs root
 	@tools/install ansible-playbook systemd-nspawn mmdebstrap ssh ip
 	for version in 1.0.0 1.1.0; do tools/dist bin/test-install/dist $$version $$(dpkg --print-architecture) || exit; done
-	rm -rf bin/test-install/released && mkdir bin/test-install/released && git archive $(RELEASED) | tar -xC bin/test-install/released
-	cd bin/test-install/released && ln -s ../.. bin && tools/dist ../dist 0.4.0 $$(dpkg --print-architecture) && rm -r "$$PWD"
+	for release in $(RELEASED); do ( source=bin/test-install/released && rm -rf $$source && mkdir $$source && git archive $${release#*:} | tar -xC $$source && \
+		cd $$source && ln -s ../.. bin && tools/dist ../dist $${release%:*} $$(dpkg --print-architecture) && rm -r "$$PWD" ) || exit; done
 	go test -c -o bin/test-install/install.test ./lab/install
-	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
+	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install -test.run '$(RUN)'
 
 .PHONY: rush
 rush: ## Have 9,000 fans scan the QR code within 30 s, half of them behind one router; takes about 12 cores
@@ -149,6 +149,7 @@ hwsim: ## Have a phone play through roams between real hostapds, which the locat
 
 lint: deps bin/golangci-lint bin/promtool ## Run the linters
 	bin/golangci-lint run
+	GOARCH=386 go vet ./viewer/... ./lab/fans ./lab/vectors # which make mobile runs
 	bin/promtool check config deploy/prometheus/prometheus.yml
 	bin/promtool test rules deploy/prometheus/alerts_test.yml
 
@@ -163,7 +164,7 @@ help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 14
 
 deps: web/node_modules
-	@tools/install go gcc ffmpeg chromium certutil strace openssl
+	@tools/install go gcc ffmpeg chromium certutil strace openssl curl
 
 # The linter and the packager have modules of their own, so that their dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps

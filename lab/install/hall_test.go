@@ -21,8 +21,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// `make test-install` builds the last release, and two more of today's source.
-const released, older, newer = "0.4.0", "1.0.0", "1.1.0"
+// `make test-install` builds the last release without edges, the last of all, and two more of today's source.
+const beforeEdges, released, older, newer = "0.4.0", "0.5.3", "1.0.0", "1.1.0"
 
 // camera is the host of the cameras' encoders. Every other host has the name of its node, or is a server with several.
 const camera = "encoder"

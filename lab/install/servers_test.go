@@ -128,12 +128,41 @@ func TestThreeServers(t *testing.T) {
 	h.awaitReady()
 }
 
-// The steps are the changelog's.
+// The steps are the changelog's. lab/upgrade checks more of what is kept.
 func TestUpgradeFromTheLastRelease(t *testing.T) {
 	h := threeServers(t)
+	h.shareLinks()
 	h.use(released)
 	h.apply()
-	h.wantOnServers(released, "link")
+	h.wantOnServers(released, "edge")
+	time.Sleep(2 * replaySegments * plan.SegmentTime)
+	h.operate("replay", "main", "old-goal", fmt.Sprint("--seconds=", 2*replaySegments))
+	h.operate("drain", "L1")
+	h.operate("revoke", "4711")
+
+	h.use(newer)
+	h.wantUntouched(func() { h.wantRefusal(h.start(), "cannot be made one node at a time", "stop_all") })
+	h.apply("stop_all=true")
+	h.wantOnServers(newer, "edge")
+	h.wantVersion(newer, camera)
+	h.wantDrained("L1")
+	if list := h.operate("revoke"); !strings.Contains(list, "4711") {
+		t.Errorf("the revoked are %q", list)
+	}
+	(&crowd{hall: h, stop: func() {}, replays: []string{"old-goal"}}).wantEveryReplay()
+	h.operate("drain", "L1", "--undo")
+	c := h.fill()
+	time.Sleep(2 * replayEvery)
+	c.wantNoStall()
+	c.wantEveryReplay()
+}
+
+// The steps are the changelog's for v0.5.0.
+func TestUpgradeFromLinksToEdges(t *testing.T) {
+	h := threeServers(t)
+	h.use(beforeEdges)
+	h.apply()
+	h.wantOnServers(beforeEdges, "link")
 	time.Sleep(2 * replaySegments * plan.SegmentTime)
 	h.operate("replay", "main", "old-goal", fmt.Sprint("--seconds=", 2*replaySegments))
 	h.operate("drain", "L1")
