@@ -82,15 +82,39 @@ func setClock(to io.Writer, from io.Reader, by time.Duration, first byte) {
 	}
 }
 
+func listenOnLoopback(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	rig.Must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// serveMPEGTSByRTSP is serveRTSP for a camera whose one track is MPEG-TS, which ffmpeg pushes by plain TCP.
+func serveMPEGTSByRTSP(t *testing.T) (pullURL, pushURL string) {
+	const sdp = "v=0\r\nm=video 0 RTP/AVP 33\r\na=control:0\r\n"
+	in, out := listenOnLoopback(t), listenOnLoopback(t)
+	pull := "rtsp://" + out.Addr().String()
+	go func() {
+		for puller, err := out.Accept(); err == nil; puller, err = out.Accept() {
+			if pusher, err := in.Accept(); err == nil && answerRTSP(puller, pull, sdp, "", nil) != nil {
+				frame := append([]byte{'$', 0, 0, 12 + 188, 0x80, 33}, make([]byte, 10+188)...)
+				for number := uint16(0); err == nil; number++ {
+					if _, err = io.ReadFull(pusher, frame[16:]); err == nil {
+						binary.BigEndian.PutUint16(frame[6:], number)
+						_, err = puller.Write(frame)
+					}
+				}
+				_ = pusher.Close()
+			}
+			_ = puller.Close()
+		}
+	}()
+	return pull + "/main", "tcp://" + in.Addr().String()
+}
+
 // serveRTSP stands in for a camera that is pulled from one URL. ffmpeg pushes its video to the other.
 func serveRTSP(t *testing.T, scheme, atPlay string, relay func(to io.Writer, from io.Reader)) (pullURL, pushURL string) {
-	listen := func() net.Listener {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		rig.Must(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
-		return listener
-	}
-	in, out := listen(), listen()
+	in, out := listenOnLoopback(t), listenOnLoopback(t)
 	if scheme == "rtsps" {
 		certified := httptest.NewTLSServer(nil)
 		certified.Close()

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -133,6 +134,24 @@ func TestAACThatListsItsCentreKeepsItByRTSP(t *testing.T) {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			wantFilmedTones(t, "rtsp://0.0.0.0:PORT", " -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", want)
+		})
+	}
+}
+
+// ffmpeg lists the channels only in the first frame, so the camera ends and starts again until the encoder has heard that.
+func TestAACThatListsItsCentreKeepsItInMPEGTSByRTP(t *testing.T) {
+	if knownbug.MayFail(t, "N-camera-10", "fans hear") { // a newer ffmpeg than 5.1 may name the layout itself
+		return
+	}
+	wantFilmedTones(t, "rtp://127.0.0.1:PORT", " -t 8 -f rtp_mpegts -rtp_muxer_options rtpflags=skip_rtcp rtp://127.0.0.1:PORT", "[3 5 7] [4 5 8]")
+}
+
+func TestAACThatListsItsCentreKeepsItInMPEGTSByRTSP(t *testing.T) {
+	for want := range listings {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			pull, push := serveMPEGTSByRTSP(t)
+			wantFilmedTones(t, pull, " -f mpegts "+push, want)
 		})
 	}
 }

@@ -729,3 +729,4 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [RADIUS and JWKS](radius-and-key-sets.md) | Lawful accounting, leases and keys were refused | Mended |
 | [A radio's reserve](radio-turns-away-fans-that-fit.md) | A radio turned away fans whom it could carry | Mended |
 | [N-chance-1 to -3](n-chance-tests-that-passed-by-luck.md) | Eight simulations passed only on their own dice, and fail since messages changed size | **Open** |
+| [N-camera-8 to -10](n-camera-8-changing-muxers.md) | A muxer that changed its PES lost video, and misaligned B-frames played out of order | Mended, but for three narrow cases that are **open** |

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/asticode/go-astits"
+
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -78,20 +80,66 @@ func TestWholePicturesDecodeAsTheirPacketsDo(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var seen [2][]string
-			for i, live := range []bool{false, true} {
-				d := New(Size{320, 180}, live, slog.Default())
-				d.Pictures = make(chan Frame, 200)
-				rig.Must(t, d.Stream(t.Context(), bytes.NewReader(stream)))
-				for close(d.Pictures); len(d.Pictures) > 0; {
-					if f := <-d.Pictures; !f.EndsPiece {
-						seen[i] = append(seen[i], fmt.Sprint(f.Stamp.Round(time.Millisecond), crc32.ChecksumIEEE(f.Bytes), f.Format))
-					}
-				}
-			}
+			seen := [2][]string{decoded(t, stream, false), decoded(t, stream, true)}
 			if len(seen[0]) < 20 || !slices.Equal(seen[0], seen[1]) {
 				t.Errorf("got %d pictures for %d:\n%v\n%v", len(seen[1]), len(seen[0]), seen[1], seen[0])
 			}
 		})
 	}
+}
+
+// Each case changes the PES of one picture in the middle of a GOP.
+func TestAMuxerThatStopsGivingEachPictureOnePESCostsNoPicture(t *testing.T) {
+	const changed = 25
+	for name, change := range map[string]func(picture, next *astits.PESData) []*astits.PESData{
+		"two pictures in a PES": func(picture, next *astits.PESData) []*astits.PESData {
+			return []*astits.PESData{{Header: picture.Header, Data: slices.Concat(picture.Data, next.Data)}}
+		},
+		"a picture in two": func(picture, next *astits.PESData) []*astits.PESData {
+			unstamped := &astits.PESHeader{StreamID: picture.Header.StreamID, OptionalHeader: &astits.PESOptionalHeader{MarkerBits: 2}}
+			return []*astits.PESData{{Header: picture.Header, Data: picture.Data[:100]}, {Header: unstamped, Data: picture.Data[100:]}, next}
+		},
+	} {
+		for _, coding := range []string{"", " -flags +ildct"} {
+			t.Run(name+coding, func(t *testing.T) {
+				t.Parallel()
+				made, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=320x180:r=30:d=2 -c:v libx264 -g 60 -bf 0 -f mpegts"+coding+" -")...).Output()
+				rig.Must(t, err)
+				var all []*astits.PESData
+				demuxer := astits.NewDemuxer(t.Context(), bytes.NewReader(made))
+				for data, err := demuxer.NextData(); err == nil; data, err = demuxer.NextData() {
+					if data.PES != nil {
+						all = append(all, data.PES)
+					}
+				}
+				var stream bytes.Buffer
+				muxer := astits.NewMuxer(t.Context(), &stream)
+				muxer.SetPCRPID(256)
+				rig.Must(t, muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: 256, StreamType: astits.StreamTypeH264Video}))
+				for _, pes := range slices.Concat(all[:changed], change(all[changed], all[changed+1]), all[changed+2:]) {
+					_, err := muxer.WriteData(&astits.MuxerData{PID: 256, PES: pes})
+					rig.Must(t, err)
+				}
+				// The picture at the change may be concealed, or deinterlaced without the next.
+				want, got := decoded(t, stream.Bytes(), false), decoded(t, stream.Bytes(), true)
+				differing := slices.DeleteFunc(slices.Clone(got), func(picture string) bool { return slices.Contains(want, picture) })
+				if len(want) < 60 || len(got) != len(want) || len(differing) > 2 {
+					t.Errorf("got %d pictures for %d, and these differ: %v", len(got), len(want), differing)
+				}
+			})
+		}
+	}
+}
+
+// decoded describes each picture of a stream.
+func decoded(t *testing.T, stream []byte, live bool) (seen []string) {
+	d := New(Size{320, 180}, live, slog.Default())
+	d.Pictures = make(chan Frame, 300)
+	rig.Must(t, d.Stream(t.Context(), bytes.NewReader(stream)))
+	for close(d.Pictures); len(d.Pictures) > 0; {
+		if f := <-d.Pictures; !f.EndsPiece {
+			seen = append(seen, fmt.Sprint(f.Stamp.Round(time.Millisecond), crc32.ChecksumIEEE(f.Bytes), f.Format))
+		}
+	}
+	return seen
 }

@@ -32,6 +32,7 @@ type track struct {
 
 func (d *Decoder) opener(ctx context.Context) tracks.Open {
 	var hasSound atomic.Bool
+	var shown time.Duration // the last picture's stamp. One decoder of pictures has ended before the next starts.
 	return func(opened tracks.Track) (io.WriteCloser, error) {
 		if opened.Kind == tracks.Picture && d.Passes {
 			return skipped{io.Discard}, checkPassable(opened)
@@ -42,8 +43,12 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		t.centre.Store(opened.Codec == "AAC" && configHasCentre(opened.Config))
 		d.pictured.CompareAndSwap(false, opened.Kind == tracks.Picture)
 		hasSound.CompareAndSwap(false, opened.Kind == tracks.Sound)
+		repeats := 2 * opened.Repeats // each field may come out as a picture
 		see := func(_ entry, picture Frame) {
-			picture.Mute = !hasSound.Load()
+			if repeats--; repeats >= 0 && picture.Stamp <= shown+time.Millisecond {
+				return
+			}
+			repeats, shown, picture.Mute = 0, picture.Stamp, !hasSound.Load()
 			send(ctx, d.Pictures, picture)
 		}
 		t.start = func() (*process, error) {

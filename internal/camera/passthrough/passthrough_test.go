@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const (
@@ -322,4 +323,34 @@ func TestShortPartsHaveEveryFrameAtItsOwnTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The higher picture's key frames are 4 s apart, so every other segment of it ends between a frame and the B-frame before that.
+func wantNoFrameShownInTheNextSegment(t *testing.T, cadence media.Cadence, step time.Duration) {
+	s := playAt(t, cadence, ladder[:2], 8*second, encoder{sps: small, kbps: ladder[0]},
+		encoder{sps: medium, kbps: ladder[1], step: step, gop: int(4 * second / step), reordered: true})
+	if got := strings.Join(s.told, " "); !strings.HasPrefix(got, "XX- X0- XX-") {
+		t.Fatalf("it made %s", got)
+	}
+	for _, p := range s.all {
+		at := p.Start
+		for _, sample := range p.Samples[1] {
+			if shown := at + int(sample.PTSOffset); shown >= int(SegmentTicks) {
+				t.Errorf("a frame is shown %d ticks into the next segment", shown-int(SegmentTicks))
+			}
+			at += int(sample.Duration)
+		}
+	}
+}
+
+func TestALadderWhoseKeyFramesDoNotLineUpShowsNoFrameInTheNextSegment(t *testing.T) {
+	wantNoFrameShownInTheNextSegment(t, media.Usual, 40*time.Millisecond)
+	wantNoFrameShownInTheNextSegment(t, 40, 20*time.Millisecond)
+}
+
+func TestPartsOfOneFrameShowNoneInTheNextSegment(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-9", "into the next segment") {
+		return
+	}
+	wantNoFrameShownInTheNextSegment(t, 40, 40*time.Millisecond)
 }

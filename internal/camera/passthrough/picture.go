@@ -206,6 +206,8 @@ func (p *picture) part(index int, g grid) (count int, _ state) {
 			return i, ready
 		case i > 0 && (at >= end || f.key && at >= plan.SegmentTime-keySlack):
 			return i, ready
+		case i > 0 && index == g.Parts()-1 && timeOf(tracks.Since(p.origin.PTS, f.PTS), period) >= plan.SegmentTime-rounding:
+			return i, ready // with no key frame at the segment's end, a reordered frame may be shown after it
 		case at >= end+media.PartTime-g.PartTime(), short && (at >= plan.SegmentTime-rounding || f.key && at >= plan.SegmentTime-keySlack):
 			return 0, broken
 		}

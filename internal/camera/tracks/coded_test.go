@@ -3,12 +3,15 @@ package tracks
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/asticode/go-astits"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const (
@@ -74,14 +77,27 @@ func TestAPictureEndsAtItsStuffingOnlyWhileThatHasAlwaysBeenItsEnd(t *testing.T)
 	}
 }
 
+// A picture with no units ends its segment.
+func TestAPassedThroughPictureThatIsTheFirstInTwoPESIsWhole(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-8", "the pictures have") {
+		return
+	}
+	whole := firstSlice + strings.Repeat("x", 400)
+	ones := slices.Repeat([]int{1}, provenEnds)
+	got := codedOf(t, pesList(t, append(slices.Repeat([]string{whole}, provenEnds+1), "+"+furtherSlice, whole, whole)...))
+	if want := append(ones, 2, 1); !slices.Equal(got, want) {
+		t.Errorf("the pictures have %v units, want %v", got, want)
+	}
+}
+
 func TestLivePicturesGoWholeUnlessAPESIsNotOnePicture(t *testing.T) {
 	for want, texts := range map[string][]string{
-		"matroska 1 2 3":          {firstSlice + "<0>", sps + firstSlice + "<1>", firstSlice + "<2>", "+" + furtherSlice + "<3>"},
-		"mpegts 1 2":              {"+" + sps + firstSlice + "<1>", "+" + firstSlice + "<2>"},
-		"matroska 1 mpegts 2 3 4": {sps + firstSlice + "<1>", firstSlice + "<2>", "+" + firstSlice + "<3>", firstSlice + "<4>"},
-		"mpegts 1 2 3":            {sps + firstSlice + "<1>", "+" + firstSlice + "<2>", firstSlice + "<3>"},
-		"mpegts 1 2 3 4":          {sps + "<1>", firstSlice + "<2>", furtherSlice + "<3>", firstSlice + "<4>"},
-		"matroska 1 mpegts 2 3":   {sps + firstSlice + "<1>", "<2>" + firstSlice, firstSlice + "<3>"},
+		"matroska 1 2 3":                      {firstSlice + "<0>", sps + firstSlice + "<1>", firstSlice + "<2>", "+" + furtherSlice + "<3>"},
+		"mpegts 1 2":                          {"+" + sps + firstSlice + "<1>", "+" + firstSlice + "<2>"},
+		"matroska 1 mpegts (1 again) 1 2 3 4": {sps + firstSlice + "<1>", firstSlice + "<2>", "+" + firstSlice + "<3>", firstSlice + "<4>"},
+		"mpegts 1 2 3":                        {sps + firstSlice + "<1>", "+" + firstSlice + "<2>", firstSlice + "<3>"},
+		"mpegts 1 2 3 4":                      {sps + "<1>", firstSlice + "<2>", furtherSlice + "<3>", firstSlice + "<4>"},
+		"matroska 1 mpegts (1 again) 1 2 3":   {sps + firstSlice + "<1>", "<2>" + firstSlice, firstSlice + "<3>"},
 	} {
 		var all []*kept
 		err := Splitter{Live: true, Open: func(track Track) (io.WriteCloser, error) {
@@ -90,7 +106,9 @@ func TestLivePicturesGoWholeUnlessAPESIsNotOnePicture(t *testing.T) {
 		}}.Split(bytes.NewReader(slices.Concat(pesList(t, texts...)...)))
 		var got []string
 		for _, k := range all {
-			got = append(got, k.Format)
+			if got = append(got, k.Format); k.Repeats > 0 {
+				got = append(got, fmt.Sprintf("(%d again)", k.Repeats))
+			}
 			for _, after := range strings.Split(k.String(), "<")[1:] {
 				if len(after) > 1 && after[1] == '>' {
 					got = append(got, after[:1])

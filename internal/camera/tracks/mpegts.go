@@ -111,6 +111,9 @@ type transport struct {
 	// held has the packets of the picture that is being gathered. If they are not to be whole, it has them only up to the first slice, which
 	// adds no delay, and head has their payload.
 	held, head []byte
+	// given has those of the whole pictures since the last at which a decoder can begin, and repeats counts them.
+	given   []byte
+	repeats int
 }
 
 // watchedCodecs can be handed on so.
@@ -157,7 +160,7 @@ func (t *transport) choose() error {
 			err = t.pictures.flush()
 		}
 		codec := watchedCodecs[picture.StreamType]
-		if t.whole, t.watch, t.held, t.head = nil, WatchOf(codec), nil, nil; codec != "" && t.Live && t.Coded == nil {
+		if t.whole, t.watch, t.held, t.head, t.given, t.repeats = nil, WatchOf(codec), nil, nil, nil, 0; codec != "" && t.Live && t.Coded == nil {
 			t.whole, err = &Described{Track: matroska.Track{Codec: codec}, Name: picture.codec}, cmp.Or(err, t.end(Picture))
 			t.pictures.list(picture.ElementaryPID)
 		} else if err == nil {
@@ -200,15 +203,24 @@ func (t *transport) gathered(c Coded, coded []byte, lost bool) error {
 	if !lost && !isOnePicture(t.watch.codec, coded) {
 		return t.leaveToDecoder()
 	}
-	t.held = t.held[:0]
+	if said, _ := readPreamble(t.watch.codec, startCodeUnits(coded)); said.opens || len(t.given) > maxPictureBytes {
+		t.given, t.repeats = t.given[:0], 0
+	}
+	t.given, t.repeats, t.held = append(t.given, t.held...), t.repeats+1, t.held[:0]
 	return t.packet(Picture, Packet{Track: t.whole, Stamp: c.PTS, Bytes: coded})
 }
 
 // leaveToDecoder has ffmpeg find the pictures from here on, since the muxer does not begin a PES with stamps at each, or not only there.
+// The new decoder needs the pictures that the next ones are coded from, so it gets those again.
 func (t *transport) leaveToDecoder() error {
-	held := t.held
-	t.whole, t.held = nil, nil
-	err := t.follow(Picture, stream{}, t.playing[Picture])
+	held, given, repeats := t.held, t.given, t.repeats
+	if t.whole, t.held, t.given = nil, nil, nil; t.tracks[Picture] == nil {
+		given, repeats = nil, 0
+	}
+	err := t.open(Picture, t.playing[Picture], repeats)
+	if err == nil {
+		_, err = t.buffers[Picture].Write(given)
+	}
 	for ; len(held) > 0 && err == nil; held = held[packetBytes:] {
 		err = t.pass(Picture, held[:packetBytes])
 	}
@@ -236,7 +248,8 @@ func (t *transport) route(p packet) error {
 		if len(t.held) < 2*maxPictureBytes {
 			t.held = append(t.held, p...)
 		}
-		if p.startsUnit() && !p.hasStamps() && t.tracks[Picture] == nil { // there may never be any
+		// There may never be any stamps, or this goes on with a picture that has been handed on.
+		if p.startsUnit() && !p.hasStamps() && (t.tracks[Picture] == nil || len(t.held) == packetBytes) {
 			return t.leaveToDecoder()
 		}
 		return nil
@@ -274,7 +287,7 @@ func (o *outputs) nextPiece(playing [kinds]stream) error {
 	return err
 }
 
-// follow moves a kind of track from one stream to another. The new track opens with tables that list it alone.
+// follow moves a kind of track from one stream to another.
 func (o *outputs) follow(kind Kind, from, to stream) error {
 	switch {
 	case to.is(from):
@@ -282,6 +295,11 @@ func (o *outputs) follow(kind Kind, from, to stream) error {
 	case to.codec == "":
 		return o.end(kind)
 	}
+	return o.open(kind, to, 0)
+}
+
+// open starts a track with tables that list it alone.
+func (o *outputs) open(kind Kind, to stream, repeats int) error {
 	var header bytes.Buffer
 	to.ElementaryPID = trackPID
 	mux := astits.NewMuxer(context.Background(), &header)
@@ -299,5 +317,5 @@ func (o *outputs) follow(kind Kind, from, to stream) error {
 		header.Write(filler)
 	}
 	o.unused[kind] = true
-	return o.start(Track{Kind: kind, Format: "mpegts", Codec: to.codec, Resume: header.Bytes()}, header.Bytes())
+	return o.start(Track{Kind: kind, Format: "mpegts", Codec: to.codec, Resume: header.Bytes(), Repeats: repeats}, header.Bytes())
 }

@@ -40,6 +40,8 @@ type Track struct {
 	Config []byte
 	// Progressive says that none of its pictures is interlaced.
 	Progressive bool
+	// Repeats is how many of its first pictures the last track had too.
+	Repeats int
 }
 
 // HasFields tells whether its codec may code each field as a picture.
