@@ -71,13 +71,7 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.fitLeaving(now, live, c.fitWindows(now, live))
 	c.lacks()
 	c.findBroken()
-	for _, s := range c.hot {
-		// One that is to gain a rung is then saved anew, with all that it has.
-		if s.state == saved && now.Sub(s.used) > topIdleTime && s.take.Tracks(limits.Ladder)&^s.Whole() == 0 {
-			clear(s.tracks[min(keptRung+1, len(s.tracks)):min(int(media.FirstSound), len(s.tracks))])
-		}
-	}
-	c.cool(now.Add(-idleTime))
+	c.cool(now)
 	if !now.Before(c.expireAt) { // it looks at every seq of every replay
 		c.expireAt = now.Add(time.Second)
 		c.expire()
@@ -218,26 +212,30 @@ func (c *Catalog) warm(s *set) {
 	if !slices.Contains(c.hot, s) {
 		c.hot = append(c.hot, s)
 	}
-	c.cool(time.Time{})
+	c.cool(s.used)
 }
 
-// cool leaves on the disk alone the saved seqs that were last used before a time, or too long ago to fit.
-func (c *Catalog) cool(before time.Time) {
+// cool leaves on the disk alone the saved seqs and top rungs that are idle, and the seqs that were last used too long ago to fit.
+func (c *Catalog) cool(now time.Time) {
 	slices.SortStableFunc(c.hot, func(a, b *set) int { return b.used.Compare(a.used) })
 	bytes := c.unsavedBytes()
 	c.hot = slices.DeleteFunc(c.hot, func(s *set) bool {
 		if s.state == inMemory {
 			return false
 		}
+		idle := now.Sub(s.used)
 		for track, segment := range s.tracks {
-			if segment != nil {
-				bytes += s.Sizes[track]
-			}
-			if segment != nil && s.Cuts == nil { // its parts are a second copy
+			switch {
+			case segment == nil:
+			case idle > topIdleTime && keptRung < track && media.Track(track).IsRung() && s.state == saved && s.take.Tracks(c.config.Limits.Ladder)&^s.Whole() == 0:
+				s.tracks[track] = nil // unless the seq is to gain a rung, and be saved anew with all that it has
+			case s.Cuts == nil: // its parts are a second copy
+				bytes += 2 * s.Sizes[track]
+			default:
 				bytes += s.Sizes[track]
 			}
 		}
-		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
+		cold := s.state == absent || s.state == dropped || idle > idleTime || bytes > c.config.Limits.MemoryBytes
 		if cold {
 			clear(s.tracks)
 		}

@@ -12,13 +12,20 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestAWorkerHearsOfEveryPartAndWaitsForNoOther(t *testing.T) {
-	t.Parallel()
+// linkWithSeq7 starts an origin and a link that lists seq 7 of the camera.
+func linkWithSeq7(t *testing.T) (*rig.Rig, rig.Link) {
+	t.Helper()
 	r := rig.New(t, 1, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
 	r.Start("o0", origin.Run)
 	l := r.StartLink(0, nil)
 	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
 	waitListed(t, l, "main", 7)
+	return r, l
+}
+
+func TestAWorkerHearsOfEveryPartAndWaitsForNoOther(t *testing.T) {
+	t.Parallel()
+	r, l := linkWithSeq7(t)
 
 	view, ref := l.View(1), l.Ref("main", 7, 1)
 	if _, fetched := view.Parts(0, ref); fetched {
@@ -57,11 +64,7 @@ func TestAWorkerHearsOfEveryPartAndWaitsForNoOther(t *testing.T) {
 
 func TestNewsOfAFeedRenewsItsAnswersAtTheNextTick(t *testing.T) {
 	t.Parallel()
-	r := rig.New(t, 1, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
-	r.Start("o0", origin.Run)
-	l := r.StartLink(0, nil)
-	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
-	waitListed(t, l, "main", 7)
+	r, l := linkWithSeq7(t)
 	view, id := l.View(1), l.Ref("main", 7, 1).ID()
 	view.Advance(0) // and its clock then stands still
 	before := view.Statement(id)
