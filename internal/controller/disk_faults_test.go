@@ -121,13 +121,13 @@ func (s *siege) hang(name string) {
 		return
 	}
 	strace := exec.Command("strace", holdSyncs(s.Pid(name), "600s")...)
-	strace.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	strace.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	err := strace.Start()
 	if s.tell("hang %s's disk: %v", name, err); err != nil {
 		return
 	}
 	s.hung[name] = func() {
-		_ = strace.Process.Kill()
+		_ = syscall.Kill(-strace.Process.Pid, syscall.SIGKILL) // as it starts, it has children that test the kernel, and would wait for ever
 		_ = strace.Wait()
 	}
 	s.t.Cleanup(func() { s.unhang(name) })
