@@ -13,20 +13,15 @@ import (
 // A camera's playlist is low-latency HLS, and tells a player to begin with the picture that the viewer would be showing just then. So any player
 // starts at the page's delay, however long the viewing has been running.
 
-const (
-	// listedAhead is how long before it plays a part is listed. A link sends in bursts, up to a segment apart, and players expect a steady playlist. So
-	// the gateway keeps whatever more is in hand.
-	listedAhead = 1200 * time.Millisecond
-	// reloadWithin is less than the 1.6 s after which hls.js gives a reload up. It quits for good if it gives up three at once, as for the picture, a
-	// sound and captions.
-	reloadWithin = 1200 * time.Millisecond
-)
+// listedAhead is how long before it plays a part is listed. A link sends in bursts, up to a segment apart, and players expect a steady playlist. So
+// the gateway keeps whatever more is in hand.
+const listedAhead = 1200 * time.Millisecond
 
 var errNoSegment = errors.New("the viewing has no whole segment")
 
 // inParts holds a reload until there is what it waits for. If that does not come, it gives what there is, since a player soon quits at errors.
 func (v *viewing) inParts(ctx context.Context, reload hls.Reload) (playlist hls.Media, err error) {
-	within := reloadWithin
+	within := hls.ReloadWithin
 	if reload == (hls.Reload{}) {
 		within = hls.LongestHold
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
 // camera is a gateway's viewing, whose parts are numbered from its tap on.
@@ -82,7 +83,7 @@ func TestARequestIsHeldUntilItsPartHasCome(t *testing.T) {
 		{9, "index.m3u8?_HLS_msn=0&_HLS_part=9", http.StatusOK, 0, `HINT:TYPE=PART,URI="1.0.ts"`},
 		{9, "index.m3u8?_HLS_msn=1&_HLS_part=1", http.StatusOK, 8*media.PartTime - listedAhead, `0.2,URI="1.1.ts"`},
 		{7, "index.m3u8?_HLS_msn=1&_HLS_part=0", http.StatusOK, later, `0.2,URI="1.0.ts"`},
-		{9, "index.m3u8?_HLS_msn=1&_HLS_part=3", http.StatusOK, reloadWithin, `0.2,URI="1.2.ts"`},
+		{9, "index.m3u8?_HLS_msn=1&_HLS_part=3", http.StatusOK, hls.ReloadWithin, `0.2,URI="1.2.ts"`},
 		{9, "index.m3u8?_HLS_msn=9", http.StatusBadRequest, 0, "too far ahead"},
 		{9, "index.m3u8?_HLS_part=1", http.StatusBadRequest, 0, "_HLS_msn"},
 		{9, "1.1.ts", http.StatusOK, 0, "11"},

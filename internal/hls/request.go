@@ -6,6 +6,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -13,6 +14,10 @@ import (
 
 // LongestHold is how long a request may wait for a newer playlist, by the standard.
 const LongestHold = 3 * plan.SegmentTime
+
+// ReloadWithin is how long a server holds a reload for a camera that has stopped, before it gives the playlist that it has. hls.js gives a
+// reload up after 1.6 s, and soon quits at that, as it does at errors.
+const ReloadWithin = 1200 * time.Millisecond
 
 // ErrTooFar is for a reload that waits for more than can come while it is held.
 var ErrTooFar = errors.New("that segment is too far ahead")

@@ -132,6 +132,7 @@ func (e *ownEncoder) film(ctx context.Context, t testing.TB, client *ingest.Clie
 			t.Error(err)
 			return
 		}
+		e.feed.Began = began.Add(shortParts.Time(shortParts.At(shortParts.Seq(n), 0))) // or it would not go on after a blackout
 		parts = append(slices.Clip(parts[:shortParts.Index(n)]), part)
 		out.Post(ingest.Parcel{Feed: e.feed, Seq: shortParts.Seq(n), Parts: parts, Sent: len(parts) - 1})
 	}

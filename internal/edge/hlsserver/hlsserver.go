@@ -31,6 +31,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const longestHold = hls.LongestHold
@@ -217,7 +218,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		} else if errors.Is(err, stock.ErrNoSegment) {
-			http.NotFound(w, r)
+			s.noSegment(w, r)
 			return
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
@@ -250,7 +251,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		led := variant == granted && switchable(feed)
 		side := sideOf(variant, feed)
 		if err != nil && !led && side == 0 || rung < 0 || !s.rungsOf(feed).Has(media.Track(rung)) {
-			http.Error(w, "no such feed or rung", http.StatusNotFound)
+			s.noSegment(w, r)
 			return
 		}
 		if r.PathValue("rung") != "" && !led && side == 0 {
@@ -332,6 +333,7 @@ func (s *Server) serveVariants(w http.ResponseWriter, c call, variants []hls.Var
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
+// While the camera is off, one that waits for a part gets the playlist that there is. Only an edge that is cut off fails the request, which moves the player on.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	reload, err := hls.ParseReload(c.URL.Query())
 	if err != nil {
@@ -343,10 +345,10 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	}
 	held, cancel := context.WithTimeout(c.Context(), longestHold)
 	defer cancel()
-	for {
+	for overdue, still := time.After(hls.ReloadWithin), false; ; {
 		changed, playlist := s.nextChange(c.feed.Feed), s.media(c)
 		switch answered, err := reload.AnsweredBy(playlist); {
-		case answered:
+		case answered, still && playlist.Count > 0 && !s.cutOff(c):
 			w.Header().Set("Content-Type", hls.ContentType)
 			s.write(w, c, []byte(playlist.String()))
 			s.hold(c)
@@ -360,8 +362,34 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		}
 		select {
 		case <-changed:
+		case <-overdue:
+			still = c.URL.Query().Has("_HLS_part")
 		case <-held.Done():
 		}
+	}
+}
+
+// cutOff tells whether the edge hears neither an origin nor a controller.
+func (s *Server) cutOff(c call) bool { return s.catalogue.Deaf() && !s.link.Standing(c.viewer).Planned }
+
+// longestWait is less than the two minutes that hls.js waits for a part's body.
+const longestWait = 100 * time.Second
+
+// noSegment answers a request for video that there is none of.
+//
+// A part may have been withdrawn just after it was listed. hls.js quits at an error, and asks again without a pause for an empty part that is
+// still listed. So the answer begins, and ends with no bytes once playlists have ceased to name its take.
+func (s *Server) noSegment(w http.ResponseWriter, r *http.Request) {
+	piece, _ := hls.ParsePiece(r.PathValue("segment"))
+	id := media.ParseID(r.PathValue("feed"))
+	if !piece.IsPart || r.URL.Query().Has(hls.SignedQuery) || !s.goneWithin(id, shownFor) {
+		http.Error(w, "no such feed, rung or segment", http.StatusNotFound)
+		return
+	}
+	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
+	ctx, cancel := context.WithTimeout(r.Context(), longestWait)
+	defer cancel()
+	for sleep.For(ctx, media.PartTime) && s.goneWithin(id, 2*hls.ReloadWithin) {
 	}
 }
 
@@ -428,7 +456,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	case errors.Is(err, stock.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx
 		http.Error(w, err.Error(), http.StatusForbidden)
 	case errors.Is(err, stock.ErrNoSegment):
-		http.NotFound(w, c.Request)
+		s.noSegment(w, c.Request)
 	default:
 		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one
 	}

@@ -126,7 +126,7 @@ func (m *model) Withdrawals() []media.Description { return m.withdrawals }
 
 func (m *model) Describe(feed string) (media.Description, bool) {
 	id := media.ParseID(feed)
-	if id.Feed != "camera" || m.gone {
+	if id.Feed != "camera" || m.gone || slices.ContainsFunc(m.withdrawals, func(d media.Description) bool { return d.ID() == id }) {
 		return media.Description{}, false
 	}
 	renditions := slices.Repeat([]media.Rendition{{Init: m.init, Codecs: "avc1.42c00c"}}, 4)

@@ -78,7 +78,7 @@ func (s *Server) serveSide(w http.ResponseWriter, c call, seq, first, count int)
 	}
 	parts := s.awaitParts(c.Context(), c.feed.ID().TrackRef(seq, c.side), first+count)
 	if parts == nil || parts[first].Bytes == 0 && media.AllSounds.Has(c.side) {
-		http.NotFound(w, c.Request)
+		s.noSegment(w, c.Request)
 		return
 	}
 	var bytes []byte

@@ -101,7 +101,7 @@ func (s *Server) toEdges(c call, base route, player stock.Player) (routes []rout
 		return []route{base}
 	}
 	edges, name := s.neighbours(), player
-	if edges[0].Home == s.id && s.catalogue.Deaf() && !s.link.Standing(c.viewer).Planned { // it is cut off, so the link has likely gone to its backup
+	if edges[0].Home == s.id && s.cutOff(c) { // the link has likely gone to its backup
 		edges = append(edges[1:], edges[0])
 	}
 	if c.player != 0 {

@@ -151,6 +151,14 @@ func (s *Server) lastListed(id media.ID) media.Description {
 	return s.listed[id].Description
 }
 
+// goneWithin tells whether the link has ceased to know a take that a playlist has named within some time.
+func (s *Server) goneWithin(id media.ID, last time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, known := s.catalogue.Describe(id.String())
+	return !known && time.Since(s.listed[id].at) < last
+}
+
 // media is a variant's playlist. It gives every address by the take's full name, so that none ever has two contents.
 //
 // Under a camera's short name it only ever moves on. A listing need not: it has no whole segment at the start of a take or after a hole,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
 func TestAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
@@ -93,5 +94,61 @@ func TestAPlayersPlaylistStandsAllThroughABlackout(t *testing.T) {
 		if during, fresh := get("good/camera/0/index.m3u8").Body.String(), get("good/camera/index.m3u8").Code; during != before || fresh != http.StatusServiceUnavailable {
 			t.Errorf("a new player gets %d, and one that was watching:\n%s\nwant:\n%s", fresh, during, before)
 		}
+	})
+}
+
+// hls.js gives a reload up after 1.6 s, and quits once that or an error has met it on every edge.
+func TestAReloadForAPartFailsOnlyAtAnEdgeThatIsCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop   func(*model)
+		status int
+		after  time.Duration
+	}{
+		"the camera drops":  {func(*model) {}, http.StatusOK, hls.ReloadWithin},
+		"it is blacked out": {func(m *model) { m.gone, m.blackedOut, m.listing = true, true, media.Listing{} }, http.StatusOK, hls.ReloadWithin},
+		"the origins stop":  {func(m *model) { m.deaf, m.standing.Planned = true, true }, http.StatusOK, hls.ReloadWithin},
+		"it is cut off":     {func(m *model) { m.deaf = true }, http.StatusServiceUnavailable, longestHold},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &model{}
+			get := m.open()
+			m.publish(1, 100)
+			before, asked := get("good/camera/0/index.m3u8").Body.String(), time.Now()
+			c.stop(m)
+			got := get("good/camera/0/index.m3u8?_HLS_msn=101&_HLS_part=0")
+			if got.Code != c.status || time.Since(asked) != c.after || got.Code == http.StatusOK && got.Body.String() != before {
+				t.Errorf("when %s it gets %d after %v:\n%s", name, got.Code, time.Since(asked), got.Body)
+			}
+		})
+	}
+}
+
+func TestAPartThatIsWithdrawnOnceListedEndsEmptyWhenThePlaylistHasMovedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(1, 100)
+		get("good/camera/0/index.m3u8")
+		m.gone, m.blackedOut, m.listing = true, true, media.Listing{}
+		if got := get("good/camera~000000000002/0/100.9.m4s").Code; got != http.StatusNotFound {
+			t.Errorf("a part of a take that was never listed has the status %d", got)
+		}
+		const blackout = 30 * time.Second
+		var player sync.WaitGroup
+		defer player.Wait()
+		player.Go(func() {
+			asked, got := time.Now(), get("good/camera~000000000001/0/100.9.m4s")
+			if after := time.Since(asked) - blackout; got.Code != http.StatusOK || got.Body.Len() > 0 || after < time.Second || after > 3*time.Second {
+				t.Errorf("it gets %d %q, %v after the camera's return", got.Code, got.Body, after)
+			}
+		})
+		for range blackout / time.Second {
+			time.Sleep(time.Second)
+			synctest.Wait()
+			get("good/camera/0/index.m3u8")
+		}
+		m.gone, m.blackedOut, m.withdrawals = false, false, []media.Description{{Feed: "camera", Take: 1}}
+		m.publish(2, 115)
+		get("good/camera/0/index.m3u8")
 	})
 }
