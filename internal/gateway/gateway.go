@@ -453,7 +453,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	take, replay, _ := v.state()
-	if r.PathValue("track") == "" && v.hasChoice() {
+	if r.PathValue("track") == "" && (v.hasChoice() || v.back > 0) {
 		g.serveChoice(ctx, w, take, !replay && !hls.IgnoresParts(r.UserAgent()))
 		return
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 // A camera's playlist with ?back=SECONDS is the same stream, so much later. HLS has no way to go back in a live playlist whose
-// segments are not kept, so a player opens that address as it would another feed's.
+// segments are not kept, so a player opens that address as it would another feed's. It gives a multivariant playlist, which no player
+// reloads. So each request for it is a new rewind, though the last may have gone live since, as after a blackout.
 
 // backIn is 0 for live.
 func backIn(r *http.Request) (time.Duration, error) {
@@ -30,10 +31,10 @@ func backIn(r *http.Request) (time.Duration, error) {
 	return time.Duration(seconds) * time.Second, nil
 }
 
-// watchFor gives the viewing that a playlist's request is for. A side track's goes with the stream, wherever that is.
+// watchFor gives the viewing that a playlist's request is for. A track's goes with the stream, wherever that is.
 func (g *Gateway) watchFor(ctx context.Context, r *http.Request, back time.Duration) (*viewing, error) {
 	feed := r.PathValue("feed")
-	if was := g.stillRewound(feed, func(by time.Duration) bool { return by == back || r.PathValue("track") != "" }); was != nil {
+	if was := g.stillRewound(feed, func(v *viewing) bool { return r.PathValue("track") != "" || v.back == back && v.starting() }); was != nil {
 		return was, nil
 	}
 	live, err := g.awaitWatch(ctx, feed)
@@ -93,13 +94,13 @@ func rewound(cue viewer.Cue, back time.Duration, takes []discovery.Feed, opened 
 	return cue
 }
 
-// stillRewound gives the viewing of a feed if that is rewound as far as is wanted, and ends it if it is rewound otherwise.
-func (g *Gateway) stillRewound(feed string, wanted func(by time.Duration) bool) *viewing {
+// stillRewound gives the rewound viewing of a feed if it is wanted, and otherwise ends it.
+func (g *Gateway) stillRewound(feed string, wanted func(*viewing) bool) *viewing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if v := g.current; v == nil || v.feed != feed || v.back == 0 {
 		return nil
-	} else if wanted(v.back) {
+	} else if wanted(v) {
 		return v
 	}
 	g.leave()

@@ -246,6 +246,13 @@ func (v *viewing) state() (take media.ID, replay, running bool) {
 	return v.take, v.replay, v.running()
 }
 
+// starting tells whether the request that began it still waits for its first playlist.
+func (v *viewing) starting() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.ready
+}
+
 func (v *viewing) running() bool { return !v.ended && !v.stopped && !v.missing }
 
 // await calls done under the lock, until it is true or ctx ends.

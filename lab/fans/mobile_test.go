@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -76,16 +75,10 @@ func TestAnAppRewindsAndHearsOfChanges(t *testing.T) {
 		t.Error("a feed that does not exist has tracks")
 	}
 
-	starts := func(address string) (number int) {
-		status, playlist, err := fansGet(h.ctx, http.DefaultClient, address)
-		found := regexp.MustCompile(`MEDIA-SEQUENCE:(\d+)`).FindStringSubmatch(playlist)
-		if found == nil {
-			t.Fatalf("%s gives %d, %q: %v", address, status, playlist, err)
-		}
-		number, _ = strconv.Atoi(found[1])
-		return number
-	}
-	rewound, again, live := starts(client.Rewound("main", 8)), starts(client.Rewound("main", 8)), starts(client.Address("main"))
+	player := &appPlayer{h: h}
+	starts := func(address string) int { first, _ := player.open(address); return first }
+	rewound := starts(client.Rewound("main", 8))
+	again, live := starts(player.reloaded), starts(client.Address("main"))
 	if again != rewound || live < rewound+3 {
 		t.Errorf("8 s back it starts at segment %d, on a reload at %d, and then live at %d", rewound, again, live)
 	}
