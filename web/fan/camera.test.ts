@@ -129,6 +129,18 @@ test("TestTheScrubberReachesAcrossAnEncodersRestarts", () => {
   assert.deepEqual([4500, 25_000].map(from(1)), ["1@4500", "3@4000"]);
 });
 
+test("a rewind keeps to the ticket's time", () => {
+  const before = [{ ...filming("main", 1, [0, 100_000]), endMs: 8000 }];
+  const main = { ...filming("main", 3, [0, 120_000]), before, windowMs: 60_000 };
+  const reach = (...grants: unknown[]) =>
+    reachMs(main, { take: 3, fromMs: 0, toMs: 20_000 }, `h.${btoa(JSON.stringify({ kestrel_feeds: grants }))}.s`);
+  assert.equal(reach("main"), -20_000);
+  assert.equal(reach("*", { feed: "main", from: 125 }), 7000);
+  assert.equal(reach({ feed: "*", from: 103 }, { feed: "net", from: 130 }), -15_000);
+  assert.equal(reach({ feed: "main", from: 90, until: 110 }, { feed: "main", from: 130 }), 12_000);
+  assert.equal(reach({ feed: "main", from: 139 }), 19_999);
+});
+
 test("TestAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
   const [net, main] = [filming("net", 5, [0, 100_000]), filming("main", 1, [0, 100_000], [2, 114_000])];
   const earlier = new EarlierTakes();

@@ -6,6 +6,7 @@ import { mediaTimeAt, filmedAt, inDoubt } from "../player/dates";
 import type { Angle, Feed } from "../player/main";
 import { type Point, SEGMENT_MS, across } from "../player/playback";
 import type { Span } from "./timeline";
+import { openedAt } from "./ticket";
 
 /** How long a suggestion has to play. A start takes 1.5 s at most, even beside a link that holds it up. */
 const TRIAL_MS = 2000;
@@ -105,13 +106,20 @@ const datesOf = ({ provisional, dates }: Partial<Feed>) => provisional ?? dates 
 
 const datedTakes = (camera: Feed) => [camera, ...(camera.before ?? [])].filter((take) => datesOf(take).length > 0);
 
-/** How far back a camera can be sought, with its earlier takes, in the media time of one take's window. */
-export function reachMs(camera: Feed, { take, fromMs, toMs }: Omit<Span, "camera">): number {
+/**
+ * How far back a camera can be sought, with its earlier takes, in the media time of one take's window. That is no further than
+ * the ticket opens it, since an edge would neither send older footage nor say why.
+ */
+export function reachMs(camera: Feed, { take, fromMs, toMs }: Omit<Span, "camera">, ticket = ""): number {
   const takes = datedTakes(camera);
   const shown = takes.find((other) => other.take === take);
-  if (!shown || !camera.windowMs) return fromMs;
+  if (!shown) return fromMs;
   const firstMs = mediaTimeAt(datesOf(shown), datesOf(takes.at(-1)!)[0].filmed);
-  return Math.min(fromMs, Math.max(firstMs, toMs - camera.windowMs + 2 * SEGMENT_MS));
+  const keptMs = camera.windowMs
+    ? Math.min(fromMs, Math.max(firstMs, toMs - camera.windowMs + 2 * SEGMENT_MS))
+    : fromMs;
+  const opened = openedAt(ticket, camera.name, filmedAt(datesOf(shown), toMs));
+  return opened ? Math.max(keptMs, Math.min(mediaTimeAt(datesOf(shown), opened + SEGMENT_MS), toMs - 1)) : keptMs;
 }
 
 /** Takes a time before or after its take to the key frame of that instant in another, or to where the camera returned. */

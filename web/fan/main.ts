@@ -141,7 +141,7 @@ function windowOf(playback: Playback | undefined): Span | undefined {
   return window && window.take === (playback!.showing() ?? window).take
     ? {
         ...window,
-        fromMs: reachMs(watched!, window),
+        fromMs: reachMs(watched!, window, tickets.current ?? ""),
         camera: true,
         liveMs: playback!.liveWithinMs(),
         offAirSinceMs: (atMs) => uncountedMs(earlier.of(watched!, { take: window.take, atMs }), window, atMs),

@@ -1,5 +1,6 @@
 // Which ticket the page shows. It keeps one, so that a fan need scan only once. Only a link can tell a good ticket from a
 // damaged one, so a ticket that was scanned replaces the kept one only when a link has taken it.
+import { claimsOf } from "../player/seal";
 
 const KEY = "ticket";
 /** How long links must have refused a ticket. One link's refusal may be a lie, which another's welcome soon ends. */
@@ -7,6 +8,17 @@ const REFUSED_MS = 1500;
 
 export type Answer = "taken" | "refused" | "revoked" | undefined;
 export const answerOf = (refusal: string) => (refusal.includes("has revoked it") ? "revoked" : "refused");
+
+/** From when on a ticket opens the footage of a camera that it opens at an instant, or 0. It is rights.Set.OpenedAt. */
+export function openedAt(ticket: string, camera: string, instant: number): number {
+  const claimed = claimsOf(ticket).kestrel_feeds;
+  const open = (Array.isArray(claimed) ? claimed : [])
+    .map((grant) => ({ from: 0, until: 0, ...(typeof grant === "string" ? { feed: grant } : grant) }))
+    .filter(({ from, until }) => 1000 * from <= instant && (!until || instant < 1000 * until));
+  const named = open.filter(({ feed }) => feed === camera);
+  const starts = (named.length > 0 ? named : open.filter(({ feed }) => feed === "*")).map(({ from }) => 1000 * from);
+  return starts.length > 0 ? Math.min(...starts) : 0;
+}
 
 type Store = Pick<Storage, "getItem" | "setItem">;
 
