@@ -10,8 +10,8 @@ A camera's drop was made by stopping both origins.
 | hls.js on the gateway, with a choice of tracks: in 11 of 30 openings it stood for good or showed no captions. All were of a camera that the gateway was watching already | With no dates it lines a rendition up by numbers, and shifts it again at every try if the window has slid meanwhile | Such playlists are dated. None of 21 failed |
 | hls.js on the gateway ended at a blackout | No edge gives a withdrawn take's tracks, and the segment that the next take fills was refused whole | Those parts get the first sound and no captions, and each part goes by its own take. It played on through all four tries |
 | `make up` answered 502 to an hls.js with a sound and captions | Its door kept two connections, and ran into an edge's limit on dials | It keeps 64 |
-| hls.js on an edge ended at seven blackouts of eight, also in the build before these changes | It gets 404 for listed parts, and 503 for playlists | [Listed](../docs/known-issues.md#with-no-marked-test-yet) |
-| With captions it ended there after 13 s of a drop, in both tries. Without them it outlasted 22 s, as it does in v0.5.3 | Its reloads time out, and then one is answered with 503 | Listed. An unchanged playlist would keep it, but that 503 is what moves a player off an edge that is cut off |
+| hls.js on an edge ended at seven blackouts of eight, also in the build before these changes | It gets 404 for listed parts, and 503 for playlists | [Mended since](bugs/n-players-16-hlsjs-in-an-outage.md) |
+| With captions it ended there after 13 s of a drop, in both tries. Without them it outlasted 22 s, as it does in v0.5.3 | Its reloads time out, and then one is answered with 503 | Mended with it. An unchanged playlist would keep it, but that 503 is what moves a player off an edge that is cut off |
 
 In several openings on an edge, before these changes too, hls.js had no cues at all. That may be N-tracks-1, and more common than its entry says.
 

@@ -61,7 +61,7 @@ The first row's wait leaves out fans whom no radio could serve. With them it is 
 - These runs had a change by which a witness waited only once for a call. It weakened confirmation, and was reverted.
 
 **The third run failed "a link's epoch never goes back" seven times**, all on the cellular link, in slots in which it was granted nothing. That link has several shards, and `record.Slots` gives their sum the newest epoch of those that wrote in that slot.
-One worker of an edge was seconds behind another, so the sums took turns between two plans. No single shard was seen to go back. Neither the record nor the judge was changed: carrying the newest epoch forward would also hide a real step back. The judge should follow each shard.
+One worker of an edge was seconds behind another, so the sums took turns between two plans. No single shard was seen to go back. Neither the record nor the judge was changed: carrying the newest epoch forward would also hide a real step back. The judge [now follows each shard](bugs/n-check-30-shards-epochs.md).
 
 **What limits the next doubling** is this network, and then the storm of dials. Thinned runs say nothing of the cost of a fan at full rate, and 18,000 seats have not been played well anywhere.
 

@@ -31,6 +31,7 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | N-link-10 | [`TestWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers`](../../lab/sim/seniority_test.go) |
 | N-link-16 | [`TestNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace`](../../lab/sim/seniority_test.go) |
 | N-link-18 | [`TestASenderThatLosesItsDiskWithNoPlansStillLeavesRoomForThoseWhoLeft`](../../internal/core/link/passes_restart_test.go) |
+| N-link-30 | [`TestWatchersOfTwoFullLinksSoonPlaySmoothlyAgain`](../../lab/sim/bug_full_links_test.go) |
 | N-meter-5 | [`TestStrongPathsAreUsedInFullUnderLongJitter`](../../lab/sim/service/bug_open_test.go) |
 | N-meter-9 | [`TestWeakPathsDoNotMakeARestartedLinkSeemSlow`](../../lab/sim/service/bug_open_test.go) |
 | N-meter-14 | [`TestTrialsOfAWholeWireCostFadedFansNoRung`](../../lab/sim/service/bug_open_test.go) |
@@ -50,6 +51,8 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | N-plan-17 | [`TestViewersWhomAnotherLinkHoldsBackLowerNobodysFloor`](../../internal/core/solver/bug_floor_test.go) |
 | N-players-5 | [`TestWebKitGTKPlaysOnAfterAnUnderrunOnFullCores`](../../lab/demo/players_test.go) |
 | N-players-9 | [`TestWebKitGTKPlaysOnAfterItsFirstPicture`](../../lab/demo/players_test.go) |
+| N-players-15 | [`TestASegmentThatIsWithdrawnBeforeItIsReadEndsBetweenTwoParts`](../../internal/edge/half_part_test.go) |
+| N-shards-1 | [`TestSeveralSendersStallNoMoreFansThanOneWhenTheirWireSlows`](../../lab/sim/bug_full_links_test.go) |
 | N-supply-3 | [`TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime`](../../lab/sim/bug_squeeze_test.go) |
 | N-supply-10 | [`TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork`](../../lab/sim/bug_squeeze_test.go) |
 | N-supply-13 | [`TestAnEdgeThatHangsWhileItIsSwampedStallsNobodyForLong`](../../lab/sim/bug_squeeze_test.go) |
@@ -62,6 +65,7 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | T16-3 | [`TestGuestsOnAnOverfullRadioStallNoWatcher`](../../lab/sim/guest_test.go) |
 | T34-2 | [`TestAPlayerOnASingleRungIsToldOfOtherEdges`](../../internal/edge/hlsserver/one_rung_test.go) |
 | T42-1 | [`TestWatchersWhoWereNotHeardOutlastAChangeOfLeader`](../../internal/core/solver/absence_test.go) |
+| T52-1 | [`TestNoWatcherOfAnOverfullWireStallsOnAnyNetworkWhenItsSenderIsCutOff`](../../lab/sim/bug_full_links_test.go) |
 | T59-3 | [`TestTwoProcessesOfOneEdgeKeepTheirConnections`](../../internal/net/relay/server_test.go) |
 
 ## How often promise 5 breaks
@@ -730,3 +734,9 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [A radio's reserve](radio-turns-away-fans-that-fit.md) | A radio turned away fans whom it could carry | Mended |
 | [N-chance-1 to -3](n-chance-tests-that-passed-by-luck.md) | Eight simulations passed only on their own dice, and fail since messages changed size | **Open** |
 | [N-camera-8 to -10](n-camera-8-changing-muxers.md) | A muxer that changed its PES lost video, and misaligned B-frames played out of order | Mended, but for three narrow cases that are **open** |
+| [N-check-30](n-check-30-shards-epochs.md) | The judge read only the sum of a link's shards | Mended |
+| [N-players-16](n-players-16-hlsjs-in-an-outage.md) | hls.js on an edge ended at a blackout, or in a long drop | Mended |
+| [N-players-15](n-players-15-half-a-part.md) | A withdrawal can garble ffmpeg for good | **Open** |
+| [N-app-10, N-app-11](n-app-10-rewinds.md) | The gateway would not rewind again after a blackout, and the page rewound past its ticket | Mended |
+| [N-link-30](n-link-30-two-full-links.md) | Watchers of two full links keep stuttering after a rush or an edge's death | **Open** |
+| [N-shards-1](n-shards-1-slow-wire.md) | Several senders are slow to see that their wire has slowed | **Open** |

@@ -55,6 +55,7 @@ Each who has come now counts whole (`TestNoRoomIsKeptForAWatcherWhoHasCome`). Th
 
 **Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
 
-**Tests.** `TestAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
+**Tests.** `TestAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
 
-Since a full wire [tells newcomers at their tap that it has no place](../on-schedule.md#links-with-nothing-to-spare), its test passes and is no longer marked. It still fails on one of six other networks.
+Since a full wire [tells newcomers at their tap that it has no place](../on-schedule.md#links-with-nothing-to-spare), its test passes and is no longer marked. On 12 other networks, 6 evenings of 96 still stalled a watcher for about 3 s, some 10 s after the cut.
+The marked `TestNoWatcherOfAnOverfullWireStallsOnAnyNetworkWhenItsSenderIsCutOff` shows that.

@@ -12,6 +12,4 @@ The first guess was a reset that dropped unsent bytes. The test shows no reset: 
 | Fill the part with zeros | A player would decode bytes that are not the origin's, against promise 2 |
 | Write a part only when the socket has room for all of it | A socket has room for a few milliseconds of video, so that a tap can overtake it |
 
-The gateway gives MPEG-TS, in which ffmpeg finds the next packet.
-
 **Test.** `TestASegmentThatIsWithdrawnBeforeItIsReadEndsBetweenTwoParts`
