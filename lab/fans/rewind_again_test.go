@@ -52,14 +52,14 @@ func TestAnAppRewindsAgainAfterABlackout(t *testing.T) {
 	rig.Must(t, err)
 	h.wait(1)
 	rig.Must(t, h.operate(func(c *ingest.Client) error { _, err := c.Lift(h.ctx, order); return err }))
-	var live int
 	rig.Eventually(t, func() error {
-		if _, live = player.open(player.reloaded); live < before+6 {
-			return fmt.Errorf("it has gone from segment %d to %d", before, live)
+		if _, last := player.open(player.reloaded); last < before+8 {
+			return fmt.Errorf("it has gone from segment %d to %d", before, last)
 		}
 		return nil
 	})
-	if _, again := player.open(client.Rewound("main", 6)); again > live-2 {
-		t.Errorf("it was at segment %d, and is at %d after a rewind", live, again)
+	first, last := player.open(client.Rewound("main", 6))
+	if live, _ := player.open(client.Address("main")); last > first+1 || first > live-2 {
+		t.Errorf("it is to start anew, 6 s before segment %d, and lists %d to %d", live, first, last)
 	}
 }
