@@ -120,12 +120,12 @@ rush: ## Have 9,000 fans scan the QR code within 30 s, half of them behind one r
 	cd lab/fans && go test -run '^$$' -bench RushAtTheDoors -benchtime 1x
 
 .PHONY: mobile
-mobile: ## Compile viewer/mobile for Android and iOS, test the client as 32-bit code, and play through its Java binding
+mobile: build ## Compile viewer/mobile for Android and iOS, test the client as 32-bit code, and play through its Java binding
 	@tools/install go gcc ffmpeg javac
 	tools/mobile
 	GOARCH=386 go test ./viewer ./internal/gateway ./internal/core/media ./internal/core/phone/...
 	test "$$(go run ./lab/vectors | sha256sum)" = "$$(GOARCH=386 go run ./lab/vectors | sha256sum)"
-	GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
+	KESTREL_BIN=$(CURDIR)/bin/kestrel GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
 	cd lab/fans && go test -run TestTheJavaBinding -java $(CURDIR)/bin/mobile
 
 players: $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
