@@ -88,16 +88,17 @@ func (s *Space) routeBySource(phones netip.Prefix, table int) error {
 // attach gives the host a device on the near end of a veth, and routes between it and the phones at the far end.
 func (h *Host) attach(near, far *Device, phones netip.Prefix) (*Device, error) {
 	lower, own := near.link().Attrs(), append(net.HardwareAddr{2, 1}, h.Public().AsSlice()...)
+	name := lower.Name + "m" // Linux 6.1 refuses the veth's own name, though that is in another namespace
 	err := near.space.netlink.LinkAdd(&netlink.Macvlan{
 		LinkAttrs: netlink.LinkAttrs{
-			Name: lower.Name, ParentIndex: near.index, HardwareAddr: own, GSOMaxSize: lower.GSOMaxSize, Namespace: netlink.NsFd(h.Space.file.Fd()),
+			Name: name, ParentIndex: near.index, HardwareAddr: own, GSOMaxSize: lower.GSOMaxSize, Namespace: netlink.NsFd(h.Space.file.Fd()),
 		},
 		Mode: netlink.MACVLAN_MODE_PRIVATE,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("add a macvlan, which a venue with edges needs: %w", err)
 	}
-	front, err := h.Space.raise(lower.Name)
+	front, err := h.Space.raise(name)
 	if err != nil {
 		return nil, err
 	}
