@@ -1,18 +1,19 @@
 # The list of promises
 
-Everything that the customer's brief and the documents promised when this list was drawn up, before v0.4.0, in the words of that time.
-[P144 and later](#added-after-v040) are what the documents have promised since. Where an older row says "link" of a process, today's documents say "edge".
+What the customer's brief and the documents of v0.6.0 promise. **[The check of v0.6.0](check-of-v0.6.0-promises.md) has the newest result of each.**
+A row has the words of the release that added it, and [P307 and later](#added-with-v060) are this one's. Where an older row says "link" of a process, today's documents say "edge".
+**Gone** marks a promise that the documents no longer make, and **Now** one whose terms they have changed.
 The ids are stable: add to the end, and never renumber. [Promises, and what guards them](../docs/promises.md) says how to check them.
 
 - **Source** is the brief, the README, a page of `docs/`, or the venue file in `deploy/`. Pages and sections have today's names, though the shorter manual leaves out some of the old details.
 - **Exception** is where the documents then narrowed a promise or took it back. The promise stands all the same. **W** marks wording that was
   weakened, or a limit that was added, after a run had failed.
-- **Result** is of [the check of v0.5.0](check-of-v0.5.0.md), unless the row or its section names a later one. The newest is [of v0.5.2](check-of-v0.5.2.md). Each says what its runs were.
+- **Result** is of [the check of v0.5.0](check-of-v0.5.0.md), unless the row or its section names a later one, such as [that of v0.5.2](check-of-v0.5.2.md). Each says what its runs were.
   - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](bugs/README.md) has each bug by its id.
   - **Held** means only that no breach was seen in that check's runs: real processes, in small halls on one machine, with one seed. It says where only a part was tried.
     "Tests" marks one for which the project's own tests of real nodes stood in, a few commits earlier. "Unit tests" marks one that only tests of parts, or simulations, have tried.
   - **Not checked** means that no run of that check tried it.
-  - **Since** says what today's documents have changed, and which bugs the journal now calls mended. It is no new result.
+  - **Since** says what the documents had changed by v0.5.3, and which bugs the journal then called mended. It is no new result.
 
 ## The customer's requirements: the five, word for word
 
@@ -55,7 +56,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P20 | A seek starts at its point, within 0.1 s, and plays at its speed. Slow motion is granted only the rate that it plays at. | protocol "A tap"; drill | A point that has left the window gives the oldest but one. It missed on 5 of 1,600 wild nights (journal). | The first part's position and `Skip`; each part's `PlayTime`. | held: nights, and the drill `restless` |
 | P21 | A rewound viewing stays as far behind the camera as it is, and plays on. | protocol "A tap" | If its next segment has left the window, it goes to the oldest but one. | Rewind, and watch for a minute amid faults: no stall over 1 s, and no skip inside the window. | held: nights, `BothOrigins` among them |
 | P22 | A change of angle shows the same instant, at the same speed. | players; video-in "Capture times" | Encoders need the same time. It starts at a low rung. **W** Not for a camera's first 8 s while their date is provisional, nor ever if it drops within them (video-in). | Compare when the last picture and the first were filmed. | held: nights, for dated pictures |
-| P23 | A live viewing starts up to 2 s too far back, and settles at `live_delay_s` plus at most 1 s within about 20 s. | protocol "Behind the camera"; venue file | Whole segments add 1.8 s. | Time from filming to playing. | held (tests), after an outage |
+| P23 | A live viewing starts up to 2 s too far back, and settles at `live_delay_s` plus at most 1 s within about 20 s. **Now:** A tap lands at the feed's own delay (P342). | protocol "Behind the camera"; venue file | Whole segments add 1.8 s. | Time from filming to playing. | held (tests), after an outage |
 | P24 | A live viewing that has fallen behind, as after a stop of the phone or of its links, moves to where a new one would start. | protocol "Behind the camera" | Only if it has nothing to play, or is over 16 s behind. | Stop a phone for 20 s: it plays within a second, near the camera. | held: the night `StoppedPhones` |
 | P25 | A live viewing plays on past a segment that ends short, when a camera drops and returns. | protocol; video-in | The feed pauses while the camera is away. | Drop a camera for some seconds: pictures resume as it returns. | held: the night `Encoder` |
 | P26 | When an encoder restarts, the page, the library, the Go client and the gateway go on with the new take by themselves. | players; video-in "Names"; operating "Alerts" | Not after a tap on a full name. | Restart an encoder, alone or with the origins: every client plays the new take with no tap. | held: the nights `Encoder` and `MachineRoom` |
@@ -67,7 +68,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P32 | Fans see a replay as soon as it is cut: 0.3 to 0.4 s from the press to the first frame. | video-in "Replays" | As P18. | Cut, tap when it is listed, and time the first part and the stalls. | held: the night `NewReplays`, for the Go client |
 | P33 | A link sends only what was wished for, and nothing twice unless asked again. The newest subscription replaces all others. | protocol "Subscriptions" |  | Tape subscriptions and pieces. | held: drills |
 | P34 | No clocks are compared, and delay can only shorten a grant. | protocol "The age of a grant" | No test steps a running node's wall clock. | No grant is dated later than its plan, also after pauses. | held: drills. No wall clock was stepped |
-| P35 | A link writes to a watching phone at least every 0.5 s, and closes one that acknowledges nothing for 8 s. | protocol; sending | 0.9 s when overloaded. | Gaps between frames on the tape. | held: the nights `NewerPeers` and `RudeCallers`. **Since:** an overloaded edge writes only every 4 s to a fan who has no place |
+| P35 | A link writes to a watching phone at least every 0.5 s, and closes one that acknowledges nothing for 8 s. **Now:** An edge may be silent for 0.5 to 4 s, as its status says. | protocol; sending | 0.9 s when overloaded. | Gaps between frames on the tape. | held: the nights `NewerPeers` and `RudeCallers`. **Since:** an overloaded edge writes only every 4 s to a fan who has no place |
 | P36 | A phone dials again by itself after any failure, for as long as it is open. | protocol "Connecting" | The gateway looks for no other links. | Restart all of a phone's links: it plays again. | held: the night `Links`. **Since:** the gateway follows the edges (P151) |
 | P37 | Readers skip kinds of message and trailing fields that they do not know. | protocol |  | Send some: the connection lives. | held: the night `NewerPeers` |
 
@@ -84,7 +85,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P44 | The origins send each segment twice however large the venue, and slow origins are not then asked by every link. | video-in; promises | **W** If they fall over a second behind, every link turns to them, and they may not recover (README). | Count the origins' bytes; hold them up for some seconds on a narrow backhaul, and see fans recover. | held: the night `SlowOrigins`. **Since:** the README no longer has the exception |
 | P45 | When a link fails in any way, as by losing the origins, phones ask their other links. | architecture; operating "Alerts" |  | Cut one link from both origins: fans with another link play on. | held: the nights `SetAside` and `StrandedLink` |
 | P46 | A link keeps and passes on only parts that an origin signed. | video-in |  | Have a parent alter bytes. | held: the night `TamperingParents` |
-| P47 | A link holds at most `cache_mb` of video, and 65 to 100 MB besides. | venue file |  | Its memory under many feeds. | held: the night `ManyFeeds`. **Since:** the guide to installing allows 1 GB besides |
+| P47 | A link holds at most `cache_mb` of video, and 65 to 100 MB besides. **Now:** An edge needs `cache_mb` and 1 GB. | venue file |  | Its memory under many feeds. | held: the night `ManyFeeds`. **Since:** the guide to installing allows 1 GB besides |
 
 ## Stock players and the gateway
 
@@ -96,7 +97,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P51 | Under a short name a playlist carries on when the encoder restarts: its numbers never go back, and hls.js and ffmpeg play on. | players | Links that have restarted may number differently if the seqs went back. ffmpeg needs a switchable take. | Restart the encoder under ffmpeg, and under a client that checks each playlist. | held: the night `Encoder`; with ffmpeg (tests) |
 | P52 | Live playlists are low-latency HLS: a request for a later playlist, or for the part being filmed, is held until that exists. | players | HTTP/1.1 only. | A client that blocks on each part. | held: the night `Handovers` |
 | P53 | Content Steering offers the two neighbours, and puts them first while the link is draining or has no room. | players |  | Read `steering.json` during a drain. | held: nights |
-| P54 | hls.js, Shaka, ffmpeg, mpv and GStreamer play on a full link without a break. | README; players | **W** VLC loses a second at each change of rung. | `make players`. | **broken**: H18, for VLC. `make players` was not part of the check. **Since:** it is promised as no freeze or jump over 0.3 s, with no edge failing |
+| P54 | hls.js, Shaka, ffmpeg, mpv and GStreamer play on a full link without a break. **Now:** The manual says only that `make players` tests the picture in them. | README; players | **W** VLC loses a second at each change of rung. | `make players`. | **broken**: H18, for VLC. `make players` was not part of the check. **Since:** it is promised as no freeze or jump over 0.3 s, with no edge failing |
 | P55 | Any HLS player can watch any listed feed through the gateway, which passes on the same pictures and sound, checked, as one stream. | players "The gateway" | One feed at a time, and no rewinding. | Unpack its MPEG-TS and compare the frames; its playlist's numbers never go back under a player. | held: nights, for pictures. Sound was not compared. **Since:** a player can pause and seek in a replay (P190) |
 | P56 | The page, the library and the gateway keep P1 to P5. | players | They trust the first link for the keys. | The checks of P1 to P5, on each of them. | **broken**: as P3 and P5 are, and N-players-5 and N-players-9. The gateway showed no breach of its own |
 
@@ -119,13 +120,13 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P64 | An origin that starts carries live video within a second, and is ready only once it has saved all that it knows its peer to have. | video-in | With its peer down it cannot know what it lacks. | `/readyz`, and fans' stalls. | held: the night `ReturningOrigins` |
 | P65 | A full or hung disk confirms nothing and stops nothing. A replay with no good copy is not listed. | video-in | Past 512 MB the oldest unsaved replays are given up. | Fill the disk, cut, and play. | held: the nights `BadDisks` and `HalfCopied` |
 | P66 | A bad segment is refused with its reason and the feed goes on. Any PUT under a full name may be repeated. Unfinished uploads push out nothing. | api "The origins' API" |  | The ingest API. | held (tests) |
-| P67 | A camera may drop and return, at another size too, and the feed resumes by itself. Of two encoders the later keeps the feed. | video-in "Cameras" | The earlier may have it briefly after both origins restart. | Push, stop and push again. | held: the nights `ReturningCamera` and `RivalEncoders` |
+| P67 | A camera may drop and return, at another size too, and the feed resumes by itself. Of two encoders the later keeps the feed. **Now:** Unless one is a standby (P313). | video-in "Cameras" | The earlier may have it briefly after both origins restart. | Push, stop and push again. | held: the nights `ReturningCamera` and `RivalEncoders` |
 
 ## Operating
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P68 | Any controller's API gives figures at most about a second old, the true state of each node, and the reason for a viewer's rung. Errors are 4xx or 503, in JSON. | api | Figures on viewers are the phones' word. | Compare with the faults applied. | held: the night `Storms`, for drains |
+| P68 | Any controller's API gives figures at most about a second old, the true state of each node, and the reason for a viewer's rung. Errors are 4xx or 503, in JSON. **Now:** Errors may be any 5xx. | api | Figures on viewers are the phones' word. | Compare with the faults applied. | held: the night `Storms`, for drains |
 | P69 | `kestrel replay` and `withdraw` return only when their work is on disk, name the origins that have it, and warn of any other. | video-in |  | Run them with an origin down. | held: the night `ReturningOrigins` |
 | P70 | Nodes may start in any order, and one that has lost its disk catches up by itself. | operating | A new venue waits for all of its controllers. | Start in random orders. | held: the night `AnyOrder` |
 | P71 | When nodes restart in turn, or links are added or drained, fans who reach two links notice nothing. | operating | Not cameras (P27). | SIGTERM each node in turn: no stall. | held: the nights `Upgrade` and `CanStop` |
@@ -141,7 +142,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P76 | Nobody watches without a signed ticket that has not expired. | threat-model | Tickets cannot be revoked, and a connection outlasts its ticket. | Paths and HLS with no, forged and expired tickets. | held: the night `RudeCallers`. **Since:** tickets can be revoked (P170), a connection ends within 0.5 s of its ticket, and open doors give anyone a ticket (P165) |
 | P77 | The console, the API, ingest and cameras' ports need their password, key or role, and other origins' requests are refused. | threat-model; api | `ops` ports have no sign-in. RTMP and RTSP are not encrypted. | Call each without. | held (tests) |
 | P78 | No input crashes a node, and a peer that floods or never reads holds up only its own connection. | threat-model; protocol "Limits" | Floods under TLS, and strangers behind the same router or on many addresses. | `make fuzz`, `make hostile`. | held in part: no node crashed in the nights. There was no fuzzing |
-| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | held in part (tests): the share, in a small hall. `make hostile`, which [failed in the check before](check-of-v0.4.0.md#the-last-check), was not run. **Since:** the documents promise only the share, and give the rest as one measurement, of 4,500 seats. N-link-1 is open for hostile phones |
+| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. **Now:** Only the share is promised, with idle capacity for 1.25 screens. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | held in part (tests): the share, in a small hall. `make hostile`, which [failed in the check before](check-of-v0.4.0.md#the-last-check), was not run. **Since:** the documents promise only the share, and give the rest as one measurement, of 4,500 seats. N-link-1 is open for hostile phones |
 | P80 | A stolen link cannot alter video, mint tickets, send plans, publish, operate, or raise the epoch. | threat-model | It can show old footage as live, and serve a withdrawn replay. | Use a link's keys against each. | held: the night `ForgedReports`. **Since:** an edge can make tickets if the doors are open |
 | P81 | A stolen link cannot forge or overrule a sealed report, or book another link. | threat-model; controllers | It can with the ticket's secret, and can speak for stock players. | Forge reports, and read the plan. | held: the night `ForgedReports` |
 | P82 | A phone with one honest link plays on, whatever another sends. | protocol; threat-model | At any rung. **W** "a few lies do stop a phone". | A link that lies, beside an honest one. | held: the night `StolenTickets` |
@@ -159,27 +160,27 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 |---|---|---|---|---|---|
 | P85 | A link sends the earliest deadline first, among the viewers that are within their grants and then among the rest. | sending | About one part at a time is believed to be urgent. | The time from a tap to its first part, on a full link. | held: the night `Deadlines` |
 | P86 | A bad greeting, or one of another version, is closed with status 1008 and its reason. An HTTP request must arrive whole within 10 s. | protocol "Connecting", "Limits" |  | Send each. | held: the night `RudeCallers` |
-| P87 | A replay that an older version saved still plays, and the playbook takes a venue to a newer version and back. | video-in "What is kept"; operating | Not across a change of protocol without `stop_all`, nor under another ladder. | Start on an old disk; `make test-install`. | held: the night `Versions`, for the replays. **Since:** see P199 to P202 |
+| P87 | A replay that an older version saved still plays, and the playbook takes a venue to a newer version and back. **Now:** Not back, from v0.6.0. | video-in "What is kept"; operating | Not across a change of protocol without `stop_all`, nor under another ladder. | Start on an old disk; `make test-install`. | held: the night `Versions`, for the replays. **Since:** see P199 to P202 |
 | P88 | A certificate that runs out touches no data and is named. Phones play on over the other links, and a reload mends it. | keys "When a certificate has expired" | The page cannot be opened from such a link. | Let one run out under a page. | held (tests) |
 | P89 | The replay desk shows every camera at one instant, and cuts what was marked. A replay has a small picture of at most 3,000 bytes. | video-in "Replays" | An uploaded replay has no picture. | `make desk`. | not checked: it needs `make desk`. **Since:** a published file has a picture too |
-| P90 | The page finds other links when one has been of no use for 2 s, and one bad link can hide no feed from it. | players; threat-model | That link can add false feeds. | Put its links out of reach; have one lie. | held: the page of `make promises` |
+| P90 | **Gone.** No page says so. It was: The page finds other links when one has been of no use for 2 s, and one bad link can hide no feed from it. | players; threat-model | That link can add false feeds. | Put its links out of reach; have one lie. | held: the page of `make promises` |
 | P91 | The page loads nothing from elsewhere, and each control has a name and a state for a screen reader. | players | No screen reader has been tried. | `make page`. | not checked: it needs `make page` |
 | P92 | The venue's ticketing system can sign tickets of its own, by EdDSA, ES256 or RS256, and seal them. | doors "Your own ticketing" |  | Watch with one of each. | held: the night `OwnTickets`. **Since:** a ticket must have a key, and the keys may come by JWKS (P168) |
 | P93 | `kestrel init` lists every mistake in a venue file, and controllers can be added, removed and renamed. | operating | The second needs a stop of the whole venue. | Do each. | held (tests) |
 | P94 | Each alert fires on its fault, from metrics that the nodes serve. | operating "Alerts" | The dashboard has not been opened in Grafana. | Scrape the nodes amid faults. | held: the night `Alerts` |
-| P95 | On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the README's own drills miss these figures. This check did not play it. **Since:** withdrawn. The README now gives the evening on three edges, and `make promises RUNS=match-night` still demands these figures. See P156 |
+| P95 | **Gone.** The README gives other figures. It was: On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the README's own drills miss these figures. This check did not play it. **Since:** withdrawn. The README now gives the evening on three edges, and `make promises RUNS=match-night` still demands these figures. See P156 |
 
 ## Added with the mends of this version
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P96 | A path ends within a slot of its ticket's expiry, or of the removal of the key that signed it. | threat-model; changelog | | The night `OwnTickets`. | held: the night `OwnTickets` |
-| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193), or 25 s in T20-7. A container needs the host's `/dev/shm`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
+| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. **Now:** After a reboot they wait for the absent one. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193), or 25 s in T20-7. A container needs the host's `/dev/shm`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
 | P98 | A late call never overwrites a later wish to drain: it gets 409, and one with no version gets 307 and stores nothing. A status tells of drains only if a majority has just confirmed them. | api | | The night `ProvenDisks`. | held: that night. Its test of a drain after a cut [timed out in `make test`](check-of-v0.5.0.md#failures). **Since:** the witnesses must confirm them too |
 | P99 | A link that is short of supply is set aside by the leader, and comes back by itself. The loss of all origins sets none aside, and replays that are in the caches play on. | sending "Overload" | It keeps the fans who have no supplied link. | The nights `SetAside` and `SlowRelay`. | held: those nights. **Since:** an edge that gets video too slowly loses its links to other edges (P148) |
-| P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held: that night |
+| P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. **Now:** A cut may wait 5 minutes for its end (P333). | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held: that night |
 | P101 | A live viewing outlasts a restart of both origins. A replay that they have lost does not end: after 8 s the Go client says `Missing`, and the gateway answers 404. | protocol "What a phone believes" | | The night `LostReplay`. | held: that night |
-| P102 | Data and files of v0.3.0 are read as they are, and that version reads this one's store. | changelog; operating | Every controller must run for the upgrade. The operator's own venue file needs one more line. | The night `Versions`. | not checked: the night `VersionsWithKeylessTickets` failed at its start. **Since:** withdrawn for nodes' folders of v0.3.0, which are refused until `init` runs again, and for its tickets. Replays, withdrawals and drains are kept |
+| P102 | **Gone.** Folders and tickets of v0.3.0 are refused, and nothing rolls back. It was: Data and files of v0.3.0 are read as they are, and that version reads this one's store. | changelog; operating | Every controller must run for the upgrade. The operator's own venue file needs one more line. | The night `Versions`. | not checked: the night `VersionsWithKeylessTickets` failed at its start. **Since:** withdrawn for nodes' folders of v0.3.0, which are refused until `init` runs again, and for its tickets. Replays, withdrawals and drains are kept |
 | P103 | A withdrawn camera sends nothing again that it filmed before, and links and origins keep a withdrawal on their disks. | video-in; changelog | As P30. | The night `WorseStorms`. | held: that night |
 | P104 | A page shows what either of two links lists, so one bad link can hide or change nothing in it, a replay's angles included. | threat-model | It can add feeds, and change their order. | Have one link leave things out of its list. | held: the page of `make promises`. **Since:** the threat model now says that a compromised edge can falsify the list, titles, angles and capture times |
 | P105 | A flipped bit in a controller's store, or a disk that hangs, costs one replica and does not spread. | controllers | Not in a store of v0.3.0. | `go test ./internal/controller/...` | not checked: two tests of flipped bits [timed out in `make test`](check-of-v0.5.0.md#failures). Those of a hung disk passed |
@@ -202,14 +203,14 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 |---|---|---|---|---|---|
 | P118 | A camera's take that a link in reach does not list, or that seems old, begins only once an origin has signed it with the phone's nonce. So no link can start a tap on a standby encoder's take, or on footage from before the origins' clocks were set back. | protocol "Challenges"; threat-model; changelog | Every link in reach is stolen, or an honest link's news is still on its way. | The night `Taps`, for a link that is out of date. For one that lies, `go test ./internal/core/phone`. | held: the night `Taps`, for links that are out of date. None lied |
 | P119 | A link that has live video can get an origin's answer. So while a link in reach is not connected or disputes the take, a tap on a camera takes at most one more round trip and 50 ms. While the links agree and the statement is fresh, nothing is asked. | protocol "Challenges"; threat-model; changelog |  | The nights `Taps` and `TapsWithoutOrigins`, which allow 1 s. | **broken**: N-check-14. Held in those nights |
-| P120 | Replays, seeks and full names are never held up by a dispute. | protocol "Challenges" |  | The night `TapsWithoutOrigins`. | held: that night, for replays |
+| P120 | **Gone.** No page says so. It was: Replays, seeks and full names are never held up by a dispute. | protocol "Challenges" |  | The night `TapsWithoutOrigins`. | held: that night, for replays |
 | P121 | Only one link sends a stock player single parts under its name, and any other lists and sends whole segments. So a player that leaves a link in mid-segment and returns is never given two contents of it. | players "Stock HLS"; changelog | Not if a balancer or a playlist of the venue's own spreads one player over two links. | The night `Handovers`. | held: that night |
 | P122 | A redirect hands the right to send parts over, and the player plays on. So does one that follows Content Steering. | players "Stock HLS" | A steered player needs over 2 s of buffer while it is away. | The night `Handovers`; `make players`. | **broken**: H19, for hls.js. Held in that night |
 | P123 | A cut waits until the dates of its footage are final, for 10 s at most. Only a date of the first 8 s after a camera has come ever moves. | video-in "Capture times", "Replays"; changelog | Not if the start of the play is leaving the window. The desk and a change of angle go by the best date so far. | The night `FinalDates`. | held: that night |
 | P124 | Footage that a camera's newest 16 dates would misdate by over 50 ms leaves the window. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | held: that night, on [v0.5.1](check-of-v0.5.1.md) |
 | P125 | No link or phone can keep an origin busy with challenges: it signs 20 a second for each connection, and a link takes two a second on each path. A phone checks at most four attestations a second of one link. | protocol "Challenges"; threat-model | Each after a burst. | The night `ChallengeFloods`; `go test ./internal/core/link ./internal/edge/cache`. | held: that night, for origins and links |
 | P126 | An overloaded link recovers on a machine that always wakes it a little late. With ticks of 100 ms it tells of a lost leader within 1.6 s, before its grants expire. | sending "Overload"; changelog | It may wait up to 64 s before it tries again. | The night `StarvedLink`. | held: that night |
-| P127 | A link's cache grows with its rate, so it drops no segment that it is still sending. It needs 512 MB, and 300 MB for each Gbit/s beyond its first. | changelog; operating | Not if the venue file gives `cache_mb`. | The night `ManyFeeds`. | held: that night. **Since:** the guide to installing asks for `cache_mb` and 1 GB |
+| P127 | A link's cache grows with its rate, so it drops no segment that it is still sending. It needs 512 MB, and 300 MB for each Gbit/s beyond its first. **Now:** An edge needs `cache_mb` and 1 GB. | changelog; operating | Not if the venue file gives `cache_mb`. | The night `ManyFeeds`. | held: that night. **Since:** the guide to installing asks for `cache_mb` and 1 GB |
 | P128 | A link that hears no origin still gives the rungs that its parent brings. | sending "Overload"; changelog | A rung of which nothing has come for 0.4 s is turned to the lowest. Only replays: a link has live video only while it hears an origin. And in a hall of up to 16 links, one segment in eight or more has no parent. | The night `LinkWithoutOrigins`. | held: that night, for replays |
 | P129 | A phone is told only what a path has shown, and a crawling path is not handed seconds of bytes. Under long jitter, a path that has healed is soon used again. | sending; changelog |  | Fade and heal paths silently. | **broken**: F-4, N-plan-2, N-plan-10 |
 | P130 | The Go client chooses no rung by a grant that expired while it was held up. `Showing` and `Pause` are right before a seek's first picture. | changelog |  | The night `HeldUpClients`; `go test ./viewer ./internal/core/phone`. | held: that night. When a rung was chosen is the client's own word |
@@ -236,7 +237,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | held: the edge run `handovers`. `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
+| P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. **Now:** It gets links back within a minute. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | held: the edge run `handovers`. `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
 | P145 | A link is never booked twice. Its next sender gets no grants until the last one's have been given up or have expired. | edges; promises "Their exact sense" |  | Tape every edge's statuses through kills, pauses and cuts: the grants in force add up to no more than the link declares. | held: edge runs. `TestNoHandoverBooksALinkTwice`, `TestNoHandoverThatIsStruckHalfwayBooksALinkTwice`, `TestDrillHoldsEveryPromiseAsAnEdgeFails` |
 | P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. Held in the edge runs. `TestGuestsAndTheSenderKeepToOneBudget` |
 | P147 | A killed edge's links move after 0.5 s, and a paused or cut one's after 1.5 to 2 s. They then have no grants for 1.5 s more. | edges |  | Time each link's `moving` from the fault. | held: the edge run `handovers`, for the moves, with 1 s allowed for the status's age. `TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire` |
@@ -248,7 +249,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | held: the edge run `handovers`. `TestALinkFollowsFromThePhonesAddress`, `TestFansFollowTheirSubnetToAnotherLinkAtAReload` |
 | P154 | The plan balances the edges' loads, and puts the links that one phone reaches on different edges. | edges |  | Read the senders in a full hall. | held: the edge run `handovers`, for the balance. `TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered` |
 | P155 | An edge that has yet to hear every origin answers 503 for an unknown feed, and never denies a confirmed replay. | api "The edges' public API"; changelog | While the origins are apart, it neither lists nor plays the new replays of one that it cannot reach (T9-9). | Restart an edge with an origin paused, and ask for that one's replay. | held: the edge runs `storm` and `halfcut`. `TestAFeedThatIsNotKnownYetIsNotCalledMissing`, `TestALinkThatMissesAnOriginDoesNotDenyThatOnesReplay` |
-| P156 | On three edges, of which one is killed at a goal, the slowest 1% of 9,000 wait 0.14 to 0.15 s at quality 0.93. A core for each Gbit/s is enough for an edge. | performance "What an edge costs" | One of the three runs broke promise 5. Up to three times the cores without the sysctl file, or with loss. | `make bench` and `make throughput`, on 32 idle cores. | not checked: **no test**. Only those benchmarks measure it. **Since:** the README gives 0.14 to 0.17 s |
+| P156 | **Gone.** The README gives this release's figures. It was: On three edges, of which one is killed at a goal, the slowest 1% of 9,000 wait 0.14 to 0.15 s at quality 0.93. A core for each Gbit/s is enough for an edge. | performance "What an edge costs" | One of the three runs broke promise 5. Up to three times the cores without the sysctl file, or with loss. | `make bench` and `make throughput`, on 32 idle cores. | not checked: **no test**. Only those benchmarks measure it. **Since:** the README gives 0.14 to 0.17 s |
 
 ### Wi-Fi, roams and the locator
 
@@ -256,7 +257,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P157 | A radio is planned in airtime, and none is granted more of it than it declares. Fans get equal time, the lowest rung for all comes first, and the weakest wait if even that does not fit. | wifi "How a radio is shared"; promises | No real radio has been tried. | Drill `wifi-night`, and check it. | held: the edge runs `roams` and `storm-wifi`, for the grants. `TestEverybodyOnARadioHasTheRungOfEqualTimeAndNoTimeIsLeft`, `TestARadiosSharesShrinkToItsTime`, `TestWhoWaitsOnARadio` |
 | P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 26 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3, N-link-4 |
-| P159 | A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | held (unit tests). `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
+| P159 | **Gone.** No page says so. It was: A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | held (unit tests). `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
 | P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | held (unit tests). `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
 | P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | held: the edge run `roams`. `make hwsim` was not run. `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |
 | P162 | A phone whose radio is not known still plays, on the link `unlocated`. If all locators are lost, fans play on and edges keep the places that they know. | wifi "The locator" | An edge forgets what it has not heard for 12 hours. | Kill the locators, and restart the edges in turn. | held: the edge run `roams`. `TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt`, `TestWiresRadiosAndUnlocatedViewersShareAPlan` |
@@ -272,7 +273,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P167 | Closing the doors, or revoking an edge, ends for good the tickets that were made so. | doors "Open doors" | So does `init` after a restore. | Close and reopen the doors, then try old and new tickets. | held (unit tests). `TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation`, `TestATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge` |
 | P168 | Edges fetch `jwks` every minute, and within 2 s of meeting an unknown key. Removing a key ends its tickets, and while the URL fails the last keys stand. | doors "Your own ticketing" | Whoever controls the URL can sign tickets. | Rotate a key, stop the server, and restart an edge. | held in part (tests): `TestTheVenuesOwnTicketingPublishesItsKeys`. No test of the fetch every minute, or of `kestrel_link_jwks_failing` |
 | P169 | A fan with no ticket is sent to `sign_in`, and plays on return. | doors "Your own ticketing" |  | A browser, and a ticketing page of one's own. | held (tests). `TestAPageWithNoTicketGetsOneFromTheVenuesTicketing` |
-| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | held: the edge runs `storm` and `bulk`. `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestAGatewayWhoseTicketIsRevokedTellsItsPlayer` |
+| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. **Now:** It ends later tickets too, until it is undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | held: the edge runs `storm` and `bulk`. `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestAGatewayWhoseTicketIsRevokedTellsItsPlayer` |
 | P171 | Up to 5,000 revocations can stand, and one more gets 409. | doors "Revoke a ticket"; api "Drains and revocations" |  | Fill the list. | not checked: **no test**. It held for a tester on an earlier build |
 | P172 | `kestrel ticket --for ID` makes a ticket for a stock player that is valid at one edge only. | players "Stock HLS"; changelog | It gets no failover. | Try it at each edge. | held: the edge run `handovers`. The flag has **no test** |
 
@@ -295,14 +296,14 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P180 | A cut with no end runs up to now. If the named camera has none of the play, another leads, and the answer says which. | video-in "What a cut keeps"; changelog |  | Kill a camera, wait, and cut its last 16 s. | held (tests). `TestNowMeansNow`, `TestACutOfADeadCameraIsNotConfirmedAsThePlay` |
 | P181 | A cut is safe to repeat, at any controller, and one press makes one replay. 400, 404 and 409 cut nothing. | video-in "What a cut keeps"; api "Replays and events" | With no `to` it needs a `key`. A command with relative marks is refused if its first run succeeded. A desk that is closed stops trying. | Lose answers and kill nodes in mid-cut, repeat, and count the replays. | held: the edge run `storm`. `TestEachPressOfCutMakesOneReplay`, `TestARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestACutThatMayHaveBeenMadeIsNotCalledRefused` |
 | P182 | `kestrel publish` makes a replay of any video of up to 12 hours. If it fails, fans are offered nothing. | video-in "Publishing a file" | It can make old replays expire. It is refused if it needs more than is free and over half of `replays_mb`, or is shorter than it says. | Publish whole and damaged files, and kill the command or an origin midway. | held: whole and damaged clips, but see P215. `TestAnyClipIsPublishedWholeWithAPoster`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestARefusedUploadIsNotOfferedByALinkThatStartsLater` |
-| P183 | A new event empties the fans' list and deletes nothing. Earlier replays play by name, and `--keep` or Offer again puts one back. | video-in "Events" | `POST /api/v1/event` is not safe to repeat. | Start one with an origin down, then list and play. | held (tests). `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestAnEventHidesJustTheReplaysBeforeItWhateverTheClockDoes` |
+| P183 | A new event empties the fans' list and deletes nothing. Earlier replays play by name, and `--keep` or Offer again puts one back. **Now:** `after` makes it safe to repeat. | video-in "Events" | `POST /api/v1/event` is not safe to repeat. | Start one with an origin down, then list and play. | held (tests). `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestAnEventHidesJustTheReplaysBeforeItWhateverTheClockDoes` |
 | P184 | An origin whose peer is down deletes no replay, and one with an older venue file deletes none by its lower limits. | video-in "Expiry and withdrawal"; changelog | Unless its disk is nearly full, or the operator lowers the limits. | Start an origin on an old file, with and without its peer. | held (unit tests). `TestReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin`, `TestAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard` |
 
 ### Cameras' sound and colours
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | **broken**: T19-1. Otherwise held (tests). `TestAFileKeepsItsPaceAndItsSound`, `TestALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
+| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. **Now:** The first two channels are taken, unless the source labels 5.1. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | **broken**: T19-1. Otherwise held (tests). `TestAFileKeepsItsPaceAndItsSound`, `TestALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
 | P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | **broken**: T19-5. Otherwise held (tests). `TestColoursComeOutAsTheyWereFilmed`, `TestASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
 | P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | **broken**: T19-1. Otherwise held (tests), but see P214. `TestAJumpOfAnySizeTakesNoTime`, `TestAnOutageIsAHoleAndNotAFrozenPicture`, `TestStockPlayersPlayOnAfterEachDropOfTheCamera` |
 
@@ -320,15 +321,15 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
+| P193 | **Gone.** The controllers wait for the third, or for `kestrel resume`. It was: After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
 | P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestARestoredServerLosesNoDrainAndNoUndo`, `TestASnapshotOfAWholeMachineLosesNoDrain`, `TestDrainsHoldWithWitnesses` |
-| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
+| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. **Now:** With too few witnesses it acts, and gets 202 (P336). | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
 | P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestCanStopWantsTheOthersToHearWhatTheNodeHears` |
 | P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestCanStopWantsPhonesToReachTheOtherEdge`, `TestADrainedRadioServesThoseWhoHaveNoOtherLink` |
-| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestABackupOfTheAuthorityHasTheRadiusSecret`. |
-| P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
+| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. **Now:** The backup also has reports, drains, revocations and the log of actions. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestABackupOfTheAuthorityHasTheRadiusSecret`. |
+| P199 | **Gone.** See P350. It was: An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
 | P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked: it needs `make test-install`. `TestUpgradeFromTheLastRelease` |
-| P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |
+| P201 | **Gone.** There is no rollback. It was: A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |
 | P202 | Within one protocol version the playbook upgrades three servers a node at a time, and fans notice nothing. It stops and says why if it cannot go on safely. | operating "Upgrade" | Encoders are only named. Tried only on containers of Debian 12. | `make test-install`. | held, in `make test-install`, for three servers. `TestThreeServers`, `TestUpgrade`, `TestTheLocatorIsInstalledAndUpgraded` |
 
 ### The status, the venue file and shared servers
@@ -357,7 +358,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P217 | With open doors, `init --drop-old-roots` is refused for 12 hours after `--new-roots`, since it would end fans' tickets. | keys; changelog | Unless `--end-tickets` is given. | Run both. | held (tests). `TestDroppingRootsEndsNoTicketsOfOpenDoorsUnasked` |
 | P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
 | P219 | `kestrel help` works, `status` does not wait for a silent controller, and `replays` shows the title that fans see. | changelog |  | Run each, with a controller paused. | held (unit tests). `TestHelpIsACommand`, `TestSilentControllersDoNotHoldUpTheStatus`, `TestAReplayWithNoTitleIsListedAsFansSeeIt` |
-| P220 | With the leader killed in a rush, plans are at most 0.7 s apart for 100,000 viewers, and 1.1 s for 250,000. | performance "The controllers in a stadium" | Both miss their aims for p99. A million do not hold. | The benchmark of that page. | not checked |
+| P220 | **Gone.** Performance gives this release's figures. It was: With the leader killed in a rush, plans are at most 0.7 s apart for 100,000 viewers, and 1.1 s for 250,000. | performance "The controllers in a stadium" | Both miss their aims for p99. A million do not hold. | The benchmark of that page. | not checked |
 
 ### Added with v0.5.2
 
@@ -374,9 +375,159 @@ No run of [its check](check-of-v0.5.2.md) was aimed at these. Those that are bro
 | P227 | A short name withdraws one replay at most, and an angle's short name follows its replay's. | video-in; operating | A repeat can move on if every origin that took the first is away. | Give two replays one name, and delay an origin. | not checked |
 | P228 | A cut that was made twice is listed once, and stays withdrawn. While an origin is away, one that the other cannot make gets 503 or 504. | video-in; api | **W** Not a late repeat. | Kill an origin in mid-cut, repeat, and withdraw. | **broken**: N-twins-1, T30-3 |
 | P229 | A restore makes no newer replay expire, and does not split the report. | operating; changelog | **W** Raise the limits first if all disks were lost and the clocks were behind. | Restore amid an event. | **broken**: T21-5 |
-| P230 | Origins refuse a clip that would make most replays expire. Raising the limits deletes nothing. | video-in; changelog |  | Do each with an origin down or wiped. | not checked |
+| P230 | Origins refuse a clip that would make most replays expire. Raising the limits deletes nothing. **Now:** A clip is refused if it needs more than is free and over half of `replays_mb`. | video-in; changelog |  | Do each with an origin down or wiped. | not checked |
 | P231 | Fans who hang up or connect again stop counting as cut off. A stock player of one rung keeps its viewing when its edge dies. | api; report | A phone that reaches no edge cannot say that it left. | Compare the status and report with the clients. | **broken**: T29-3 |
 | P232 | Beside a hung edge, the gateway answers for an unknown feed in 1.5 s. Origins and encoders upgrade in any order. | players; changelog | 503, unless two other edges deny the feed. | Pause an edge. Mix releases. | not checked |
+
+### Added by a reading of v0.5.2's documents
+
+| Id | Promise | Source |
+|---|---|---|
+| P233 | The plan gives everyone the lowest rung first, then raises all a rung at a time within each link's capacity, on six rungs from 0.8 to 12 Mbit/s in 2 s segments. | brief; architecture; venue file |
+| P234 | The stand-in runs many client and link nodes for each machine, on shaped links, on up to 1,000 machines. | brief; drill |
+| P235 | "Killing, pausing, cutting off or restarting a node may cost time, but never a right answer." | brief |
+| P236 | "A node that comes back with an old or empty disk catches up before it votes or answers." | brief; controllers; operating |
+| P237 | "Never lose data that was confirmed as saved, or data that can't be replaced." | brief |
+| P238 | "Each node is its own process, with real sockets and disks, and one command starts them all." | brief; README; install; drill |
+| P239 | A program that follows an earlier release's user documents keeps working, unless the changelog gives the upgrade step. | brief |
+| P240 | Data stored by any earlier release opens whole. | brief; v0.2.0 to v0.5.0 |
+| P241 | Three controllers go on planning with any one lost, and five with any two. | controllers; venue file |
+| P242 | A plan is sent only after a majority has committed it under the newest epoch. | architecture |
+| P243 | A controller that the others went on without may return at any time, and catches up before it takes part. | controllers; v0.5.0 |
+| P244 | A controller that returns with plans which the others lost raises `KestrelPlansMayBeLost`, and the status gives `loss`. | controllers; api; v0.5.1 |
+| P245 | Controllers that are all too slow, even running a tenth of each second, still plan and do not replace each other endlessly. | controllers; v0.5.0; v0.5.1 |
+| P246 | With `etcd.endpoints`, controllers plan on an outside etcd under `prefix`, with TLS if given. | controllers; venue file |
+| P247 | Any one of the three servers may fail, with its edge, controller and origin together, and the hall plays on. | README; install |
+| P248 | A drained edge is used again if all the others fail. | edges |
+| P249 | A link with a `public` address runs as `kestrel link`, an edge of that one link, beside shared edges. | edges; venue file; help |
+| P250 | In a partition the sender lets only as many phones go as the link has places for and sets those aside, and a phone that vanishes keeps its place for 32 s. | edges; protocol |
+| P251 | An edge reports a dead wire after 1.4 s, and probes for recovery within 2 s of a drop in capacity. | sending |
+| P252 | No plan grants more than `book_percent` of a link's payload. | venue file |
+| P253 | An edge uses `congestion_control`, and warns at its start if the kernel lacks it or the setting for long TCP trains, and logs how many files it needs. | venue file; sending; operating |
+| P254 | One core serves 1,125 viewers at 2.2 Gbit/s, or 2,200 handshakes or 1,000 page loads a second, or 490 stock players (280 with low latency). | performance |
+| P255 | An edge sees a phone's fade within about a second with no word from the Wi-Fi, soon sees it return, and does not hold the radio's other fans down. | v0.5.1; wifi |
+| P256 | `/v1/locations` takes up to 4 MiB and any two of `address`, `mac` and `radio`, honours `left` and `seen`, counts `taken` and `refused` with `reasons`, and changes `life` when the edge restarts. | wifi |
+| P257 | A failing source shows in `kestrel_locator_source_up` and `kestrel_locator_failures_total`, and the log names the cause, such as a wrong secret or an unlisted radio. | wifi |
+| P258 | Any number of fans may watch from one address, as on cellular or a VPN. | wifi; v0.5.0 |
+| P259 | With 9,000 fans on Wi-Fi and an edge killed, the slowest 1% wait 0.26 to 0.31 s at quality 0.91. **Now:** That is of v0.5.0. This release waited 0.25 to 0.65 s on a shared host. | README; performance |
+| P260 | A restarted origin copies the live window back from the other, with the last pictures of an encoder that has stopped. | video-in; v0.5.1 |
+| P261 | With both origins down, replays in the edges' caches play on. | video-in |
+| P262 | Two replays that were given one short name are both kept and listed under their full names, and after a restore the later has the short name on every node. | video-in; v0.5.1; v0.5.2 |
+| P263 | The list of replays and the event name an unheard origin (`Kestrel-Unheard`, or a warning), and give 503 if only an origin with a new disk answers. | api; video-in |
+| P264 | A cut of footage that has left the window is refused at once. | v0.5.1 |
+| P265 | An origin holds `window_seconds` of each feed within `window_mb`, never under 8 s, and takes at most 1 GB more. | venue file; install |
+| P266 | On full disks `kestrel new-event` says that the event started unsaved, and still applies `--keep`. | v0.5.1 |
+| P267 | An origin answers 200 for published, 201 only for published and on disk, and 202 while it waits for other rungs, for parts and for whole segments. | api |
+| P268 | An upload with `when_whole` is listed only once whole, one that gains no segment for 30 s leaves the list, and unfinished uploads have their own limits (507). | api; venue file |
+| P269 | An origin's `GET /v1/feeds`, `/v1/cameras`, `/v1/replays`, `/v1/ready`, `/v1/contacts` and `/v1/event`, and its cuts, `PATCH` and `DELETE`, answer as the API page lists. | api |
+| P270 | `kestrel camera` takes pushes by SRT (IPv6 too), RTMP and RTSP, any URL that ffmpeg reads, a file or `pattern`, and encodes every rung as H.264 at `frame_rate` (25, 30, 50 or 60) with stereo AAC, as a switchable take. | video-in; venue file; api; help |
+| P271 | A camera is off the air after 3 s without video, in the list and the status, and is disconnected after 5 s. | video-in; api |
+| P272 | When a camera falls over 0.1 s behind, a cut warns that its footage may be out of step. | video-in; v0.5.1 |
+| P273 | A feed's `delay_ms` corrects its capture times, so its angles show the same instant as the others. | video-in; venue file |
+| P274 | A file plays on a loop, holds its last picture until its sound has ended, and stays on the air if its sound ends first. | video-in; v0.5.1 |
+| P275 | The encoder adds about 0.25 s, and camera to screen is 2.6 to 2.9 s by default and 0.9 s with `live_delay_s: 0.6`. **Now:** The encoder adds about 0.2 s, and the least delay is 0.33 s. | video-in; performance |
+| P276 | `OnPart` gets each checked part in order with its time to play, and rung and take change only at index 0. | players |
+| P277 | A client that is written from the protocol page alone (version 11) can connect, subscribe, check parts and play. **Now:** The version is 12. | protocol |
+| P278 | The page keeps its instant across an encoder's restart, keeps a good ticket when a damaged one is scanned, and plays on after a decoder error. | v0.5.0; v0.4.0 |
+| P279 | The library's calls on the clients page work as shown, and hls.js 1.7 plays through `hlsConfig`. | players |
+| P280 | With no ticket, an edge serves `/v1/venue`, the logo, init segments, a replay's `segments` (or 410) and its 160 by 90 JPEG. | api |
+| P281 | `kestrel gateway --links` opens a path over each interface or local address that it names, and with open doors it needs no ticket. | players; help |
+| P282 | `kestrel ticket` prints one ticket a line for each subject, good for `--life` (12 h) at any edge, and signs none that edges would refuse. | doors; help; v0.4.0 |
+| P283 | `kestrel qr` prints the doors' address and its QR code, and `--png` writes the picture. | doors; help |
+| P284 | `--back N` finds a report that any controller has, and the answer is 404 if none goes that far, or 503 while one that may have it cannot be asked. | report; v0.5.1 |
+| P285 | A report follows its event's number if origins that were apart raise it. | v0.5.2 |
+| P286 | The report counts no wait for quarter speed, and loses none of a replay's last seconds. | v0.5.1 |
+| P287 | The leader exports the report as `kestrel_event_…` and `kestrel_feed_…` gauges, which like `brief` are at most 15 s behind. | report |
+| P288 | Fans who are cut off stay in each link's `cut_off` through handovers and restarts, and a link that has lost all its fans is `unreachable`. | v0.5.1; api |
+| P289 | systemd restarts a hung node after 15 s, with its stacks in the log. | operating |
+| P290 | `kestrel version` and `--version` print the version, after `go install` too, and `fingerprint` prints what a node on that folder would say that it runs. | help; v0.5.0 |
+| P291 | `make up` starts three controllers, two origins, three edges, two cameras and 24 fans on about one core and 1 GB, cuts a replay every minute, plays `SOURCE=`, and ends on Ctrl-C; it, `make test` and `make build` install what they lack on Debian. | README; testing |
+| P292 | The commands of "On one machine" run a whole venue on `localhost`, with a status after 10 s, a page and a console. | install |
+| P293 | `make dist` builds amd64 and arm64 packages, and the playbook, or the steps without it, install a venue with no inventory and end when every node is ready. | install |
+| P294 | After a restore, replays of two plays with the same name, or name and `key`, both stay and are not withdrawn together. | operating; v0.5.2 |
+| P295 | **Gone.** The protocol is 12, and versions refuse each other. It was: Nodes and clients of v0.5.0, v0.5.1 and v0.5.2 share protocol 11, so they work together during an upgrade or rollback. | operating; protocol; v0.5.1; v0.5.2 |
+| P296 | Nodes' certificates last a year and roots 20, `init` renews all, and `--keep-certificates` keeps those that fit and have half a year left. | keys; help |
+| P297 | An `init` that fails can be repeated: it syncs what it writes, replaces no key before checking the authority, and refuses other runs while `--new-roots` is unfinished. | keys; v0.4.0 |
+| P298 | On one link a ticket has 4 paths (12 for a stock player), 24 HTTP connections, and 30 messages a second after a burst of 240, and more messages close the connection. | protocol |
+| P299 | A ticket gets 1.25 times its grant, idle capacity for 1.25 screens (none with over two paths), and cache misses of four times its rate. | protocol |
+| P300 | An address gets one connection a second after 20, and 8 kB/s of lists after 256 kB plus 24 kB/s for each ticket, and refusals are logged and counted in `kestrel_link_refused_visitors_total`. | protocol |
+| P301 | Pages get what video leaves idle and at least 5% of the link, and 503 with `Retry-After` after a wait of 5 s. | protocol |
+| P302 | A frame is at most 8 KiB from a phone and 512 KiB from an edge, and a subscription has at most four wishes. | protocol |
+| P303 | Origins take seqs up to 2^30, replays of up to 12 hours, pictures of up to 3,000 bytes and 16 stretches of doubt, and refuse unknown fields, another ladder, and parts without `default-base-is-moof`. | api; v0.5.0 |
+| P304 | An edge refuses `_HLS_part` without `_HLS_msn`. | v0.5.0 |
+| P305 | The venue file takes 1 to 16 rising rungs, ids from 0 to 65535, `live_delay_s` from 0.6 to 6, a logo of up to 16 kB, quoted numbers and UTF-16, and each value that `kestrel venue` shows outside the lists is the default. **Now:** A feed's own delay may be from 0.3 s. | venue file; v0.5.0 |
+| P306 | `init` refuses a venue's certificate that names a console, leaves out an edge or has expired, and an empty or short password or key is refused. | install; v0.4.0 |
+
+## Added with v0.6.0
+
+### Tracks and pass-through
+
+| Id | Promise | Source | Exception |
+|---|---|---|---|
+| P307 | A feed has up to eight sounds. Fans hear the first, or the one that they pick, in every client. | encoders; players | A feed that lacks the picked one plays its first. |
+| P308 | Each sound is the camera's track of that number, in step with the picture. | encoders; api | |
+| P309 | CEA-608 captions reach the fans who pick them, as text, on the pictures that had them. | encoders; players | Only CC1. hls.js may show them out of step (N-tracks-1). |
+| P310 | A source with no picture is an audio-only feed, and is planned at as little as a quarter of the lowest rung. | video-in; players | |
+| P311 | A passed-through ladder goes out with no transcoding: each picture is the encoder's, at its own rung. So is stereo AAC-LC at 48 kHz. | encoders | Sound over a sixth of the lowest rung, or at 29.97 or 59.94, is encoded again. |
+| P312 | A rendition that does not fit is dropped, the log says what to set, and clients take the next lower rung. | encoders; protocol | A stock player that names that rung gets 404. |
+| P313 | A standby takes the feed after 0.6 s of silence, and the main encoder takes it back after 30 steady seconds. | encoders | It waits 5 s just after a blackout or a lift. |
+| P314 | The standby supplies its last 4 to 6 s, so a cut across the failure is whole. | encoders | |
+| P315 | A change of sound or captions freezes the picture for about 0.2 s. | players | |
+| P316 | Two or four angles show one instant, and divide one fan's grant. | players | A modified client can take two shares (N-doors-10). |
+
+### Blackouts and tickets' rights
+
+| Id | Promise | Source | Exception |
+|---|---|---|---|
+| P317 | Once a blackout is confirmed, no fan gets later footage of that camera, whichever one server fails or is cut off. | rights | Not an undeclared second encoder, nor an origin that was down throughout and starts alone. |
+| P318 | A blackout acts at once, and the list of feeds says so. | rights; api | Stock players get no slate. |
+| P319 | A blackout holds through any restart, and its footage stays closed after the lift. | rights | |
+| P320 | A cut ends where a blackout began, unless an operator overrides that. | rights | By the clock of the machine that ordered it. |
+| P321 | Fans have the picture about 5 s after a lift. | rights | hls.js may end. |
+| P322 | A restricted camera and its angles open only to a ticket that names them. `*replays` opens no camera. | rights | Not published files, or cuts from before v0.6.0. |
+| P323 | Every edge enforces a ticket's feeds, for every client. Without a ticket it lists nothing that is restricted. | rights; api | Init segments and lists of tracks are open. |
+| P324 | A ticket's times bound both the watching and the footage, by whole segments. | rights | Footage with no capture times goes by the time of watching. |
+| P325 | The claim `kestrel_feeds` gives those rights from the venue's own ticketing. | rights; doors | |
+| P326 | A blackout with `at` is safe to repeat, and gets 410 after its lift. | api | |
+
+### Drafts, logins and the watched folder
+
+| Id | Promise | Source | Exception |
+|---|---|---|---|
+| P327 | No fan gets a draft, and no edge lists it, until it is approved. | rights | |
+| P328 | An approved draft is offered to fans. | rights | An origin that missed the approval and is later alone needs it again. |
+| P329 | `kestrel download` saves a replay as an MP4, at its highest rung with its first sound. | replays | No captions. |
+| P330 | A login can do only what its role allows, and gets 403 beyond it. | rights; api | |
+| P331 | Ending a name's logins takes effect within a second, and bars that name for 400 days. | rights | Not at a controller that is cut off (N-desk-14). |
+| P332 | The log of actions has every change, download and refusal, with its login and address. Both origins keep all of it. | rights | Not calls straight to an origin. |
+| P333 | A cut whose end is still to come waits for it, for up to 5 minutes. | replays | |
+| P334 | Each file in a watched folder is published once and whole, through copies, restarts and a second watcher. A withdrawn one stays withdrawn. | replays | A writer on another machine must write MP4 or MOV, or rename the file. |
+| P335 | A confirmed withdrawal holds with any one server away, however old an origin's disk is. | replays | A server that is cut off plays it until it hears another. |
+| P336 | A drain or a revocation that gets 202 acts, and is confirmed by itself when the witnesses return. | api; controllers | With no majority, a revocation may lapse at some edges. |
+
+### Rooms, several senders and delays
+
+| Id | Promise | Source | Exception |
+|---|---|---|---|
+| P337 | Fans play on when a whole room is lost. | rooms | Not a room that `init` warns of. Near the network's limit a storm of reconnections can outlast the fault. |
+| P338 | They reach their backups, in another room, within a second, and climb back after 3 s. | rooms; edges | |
+| P339 | `kestrel can-stop` takes a room, and says yes only if the venue can spare it. | rooms | |
+| P340 | A link with several senders keeps promise 1, and shows as one link. | rooms | Shards may differ by a rung, and adapt more slowly. |
+| P341 | `init` warns of any room whose loss would leave too few controllers, origins, edges or witnesses. | rooms | |
+| P342 | Screens play at their feed's own `live_delay_s`, from 0.3 to 6 s, and a tap lands there. | video-in; protocol | Less delay means more stalls. |
+| P343 | Calm screens show the same instant, within 0.1 s. | changelog; performance | Ten browsers on busy cores were 0.12 s apart. |
+| P344 | A camera that states its capture times is aligned to 0.1 s, whatever its delay. Others are labelled as timed by arrival. | README; video-in | It needs NTP. |
+| P345 | When an uplink or an origin is short, fans lose bitrate and keep the picture. The held rungs are sent later. | video-in | Not with under a third of an origin's processor time. |
+
+### Planning, apps and the upgrade
+
+| Id | Promise | Source | Exception |
+|---|---|---|---|
+| P346 | `kestrel plan` gives each stand's bitrate and the edges' cores, and `kestrel radios` imports access points and keeps their ids. | planning; wifi | Checked only against the simulator. |
+| P347 | The walk test ticks off each radio on which a phone has played. | walk-test | Run only in Chromium. |
+| P348 | A camera may push by WHIP, and each pushing camera has a key of its own. | video-in | The master key opens every feed. |
+| P349 | The gateway serves low-latency HLS and rewinds. `make package` builds the player for npm. | players | No real phone or WebView has been tried. |
+| P350 | The upgrade to v0.6.0 keeps replays, withdrawals, drains, revocations, reports and tickets. | changelog | It needs `stop_all`, and has no rollback but a restore. |
 
 ## The tests that guard what the documents promise
 
