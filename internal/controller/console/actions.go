@@ -57,6 +57,9 @@ func detailOf(body []byte) string {
 // logWithin is how long an answer waits for its action to be on an origin's disk.
 const logWithin = 300 * time.Millisecond
 
+// mostUnlogged is how many actions may wait in memory for an origin, since anyone can try to sign in.
+const mostUnlogged = 4096
+
 // log writes to the origins, since the log must outlast this server.
 func (c *console) log(r *http.Request, who trust.Login, a ingest.Action) {
 	a.Who, a.Role = who.Name, string(who.Post)
@@ -64,17 +67,34 @@ func (c *console) log(r *http.Request, who trust.Login, a ingest.Action) {
 	slog.Info("action", "who", a.Who, "role", a.Role, "from", a.From, "what", a.What, "detail", a.Detail, "outcome", a.Outcome)
 	logged := make(chan struct{})
 	go func() {
-		origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
-		defer origins.Close()
-		if err := origins.LogAction(context.Background(), a, 0); err != nil {
-			slog.Warn("no origin has logged an action, so only this log has it", "who", a.Who, "what", a.What, "error", err)
+		defer close(logged)
+		if err := c.deposit(a); err != nil {
+			slog.Warn("no origin has logged an action yet, so only this log has it", "who", a.Who, "what", a.What, "error", err)
+			c.depositLater(a)
 		}
-		close(logged)
-		time.Sleep(time.Second) // for the calls to the other origins
 	}()
 	select {
 	case <-logged:
 	case <-time.After(logWithin):
+	}
+}
+
+func (c *console) deposit(a ingest.Action) error {
+	origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
+	defer func() { time.AfterFunc(time.Second, origins.Close) }() // for the calls to the other origins
+	return origins.LogAction(context.Background(), a, 0)
+}
+
+// depositLater tries until an origin has the action. Those that wait take turns, so origins that are away get one call a second.
+func (c *console) depositLater(a ingest.Action) {
+	defer c.unlogged.Add(-1)
+	if c.unlogged.Add(1) > mostUnlogged {
+		return
+	}
+	c.depositing.Lock()
+	defer c.depositing.Unlock()
+	for c.deposit(a) != nil {
+		time.Sleep(time.Second)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +57,9 @@ type console struct {
 	flights    singleflight.Group
 	sessions   sessions
 	recent     survey // only the one survey in flight touches it
+	// unlogged counts the actions that wait for an origin, and the one that is being tried holds depositing.
+	unlogged   atomic.Int32
+	depositing sync.Mutex
 }
 
 // Run runs a controller with its console.
