@@ -25,12 +25,18 @@ func (p *Path) Unread() bool { return !p.sched.IsPhone() && p.sched.Rate.Choked(
 
 // patience is how long the path may deliver nothing of what it has been given. A silent one whose phone has connected again has lost its
 // address. Its overdue pieces would pass for the link's own lateness, and have others held back for them.
-func (p *Path) patience() time.Duration {
+//
+// The kernel sends what it holds whenever the network returns, and no budget covers that. So once another edge may be the sender, a path
+// lasts no longer than a phone waits for it. A stock player would not hear of the end, and go on waiting.
+func (p *Path) patience(now time.Duration) time.Duration {
 	if p.Unread() {
 		return longestUnread
 	}
 	if paths := p.viewer.paths; p.sched.IsPhone() && p != paths[len(paths)-1] {
 		return proto.SilentAfter
+	}
+	if l := p.link; p.sched.IsPhone() && !p.sched.Rate.Choked() && (!l.ledger.Fresh(now) || l.admission.SentElsewhere(now)) {
+		return proto.HangUpAfter
 	}
 	return proto.GiveUpAfter
 }
