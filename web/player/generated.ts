@@ -109,6 +109,7 @@ export const FIRST_GRANT = 1000000000;
 export const LAST_MOMENT = 150000000;
 export const PIECE_BYTES = 256;
 
+export const MOST_BACKOFF = 4000000000;
 export const CONNECT_WITHIN = 250000000;
 export const PATIENT_EVERY = 4;
 export const PATIENT_WITHIN = 950000000;
@@ -124,6 +125,7 @@ export enum Stage {
   Connected = 3,
 }
 export const ANSWER_WITHIN = 500000000;
+export const DIAL_ROUND_TRIPS = 4;
 export const SHUN_FOR = 10000000000;
 export const UNHURRIED = 1000000000;
 export const WARY_FOR = 10000000000;

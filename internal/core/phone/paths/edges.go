@@ -24,6 +24,8 @@ import (
 const (
 	// answerWithin is how long a first dial has to itself.
 	answerWithin = proto.MostQuiet
+	// dialRoundTrips is one each for TCP, TLS and the greeting, and one to spare.
+	dialRoundTrips = 4
 	// shunFor is how long a path stays away from an edge that has sent it wrong bytes. The plan moves the link sooner, if most phones agree.
 	shunFor = 5 * plan.SegmentTime
 	// unhurried is the mean delay of a dial that can wait. It outlasts the slot by which edges may hear of one plan apart.
@@ -163,7 +165,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if missed {
 		a.waryUntil = a.MissedAt + waryFor
 	}
-	if failing && a.wasDark() {
+	if failing && a.wasDark() && ps.backoff.at(c.Now) == 0 {
 		ps.rejoin(c, a)
 	}
 	redials := ps.redial(c, a, watching)
@@ -198,7 +200,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 		a.wantedAt = c.Now
 	}
 	if a.wanted = wanted; wanted && !redials || a.standby != nil {
-		ps.dialStandby(c, a, failing || missed && a.MissedAt != 0, delay)
+		ps.dialStandby(c, a, failing || missed && a.MissedAt != 0, delay+a.spread(ps.backoff.at(c.Now)))
 	}
 }
 
@@ -206,7 +208,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 // that has many to answer. So that dial goes on, in place of the path's own connection, and the standby is free for the next edge.
 func (ps *Set) widen(c *clock.Clock, a *Path) {
 	s, others := a.standby, a.otherEdges(c.Now, ps.Config.Edges)
-	if s == nil || len(others) < 2 || a.OnProbation() || a.Status.Overloaded || !s.awaitsEdge() || !c.Reached(max(a.widensAt, s.dialAt+answerWithin)) {
+	if s == nil || len(others) < 2 || a.OnProbation() || a.Status.Overloaded || a.isQueued() || !s.awaitsEdge() || !c.Reached(max(a.widensAt, s.dialAt+answerWithin+2*ps.backoff.at(c.Now))) {
 		return
 	}
 	next := others[(slices.Index(others, s.edge)+1)%len(others)]
@@ -234,7 +236,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	}
 	passedOver := a.stranded() && s.stage == connected && a.turn < len(others) // it has no video either, and another edge may have
 	if seeks && !failing && s.statusAt != 0 && (s.missesPlans() || s.stranded() || passedOver) {
-		pause := redialPause
+		pause := max(redialPause, ps.backoff.at(c.Now))
 		if a.turn >= len(others) { // most likely there are no controllers, and every phone is looking
 			pause = waryFor
 		}
@@ -247,12 +249,15 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		s.dialAt = min(s.dialAt, c.Now+s.spread(unhurried))
 	}
 	queued := !failing && s.stage == connecting && !c.Reached(s.dialAt+4*a.Status.RoundTrip) // the answer waits behind video, and the round trip may be growing
-	if !queued && s.giveUp(c, false) {
+	if !queued && ps.giveUp(c, s, false) {
 		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue
 			s.lost(c.Now, unhurried)
 		}
 	}
 	if s.dial(c, &a.leg) {
+		if !failing && !seeks { // it would be dropped at any other
+			a.turn = 0
+		}
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
 		ps.Dials = append(ps.Dials, Route{a.Link, s.edge})
 	}
@@ -271,8 +276,7 @@ func (ps *Set) dropStandby(a *Path) {
 // doubtsAt is the last moment after a missed part at which a dial still ends before the path could change over. At a goal most edges that
 // seem silent are only busy, and are heard again by then. Dials for all of those would make them busier, and bring more.
 func (a *Path) doubtsAt() time.Duration {
-	const roundTripsOfADial = 4 // one each for TCP, TLS and the greeting, and one to spare
-	return a.MissedAt + max(0, proto.RepairTime-roundTripsOfADial*a.Status.RoundTrip-Grace)
+	return a.MissedAt + max(0, proto.RepairTime-dialRoundTrips*a.Status.RoundTrip-Grace)
 }
 
 // covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the granted rung, and more
@@ -299,7 +303,7 @@ func (ps *Set) Miss(c *clock.Clock, late *Path, owed time.Duration) {
 	lives := func(a *Path) bool {
 		return a.edge == late.edge && (c.Now < a.Heard+2*a.Status.RoundTrip+Grace || a.isBusy(c.Now))
 	}
-	if !late.Shared || late.Status.Overloaded || late.Status.Granted.Grant.Waiting || slices.ContainsFunc(ps.All, lives) {
+	if !late.Shared || late.Status.Overloaded || ps.backoff.at(c.Now) > 0 || late.Status.Granted.Grant.Waiting || slices.ContainsFunc(ps.All, lives) {
 		return
 	}
 	for _, a := range ps.All {

@@ -38,6 +38,7 @@ type Set struct {
 	watched media.ID // as it was tapped
 	// lastGrant may be from a connection that has ended.
 	lastGrant proto.Granted
+	backoff   backoff
 	// The caller carries these out, and empties them.
 	Hangups, Dials []Route
 }
@@ -97,7 +98,7 @@ func (ps *Set) Lost(now time.Duration, r Route, rejected bool) {
 		pause = unhurried
 	}
 	reset := l != a.standby && !rejected && a.worthRedial(now)
-	if l.lost(now, pause); reset {
+	if l.lost(now, max(pause, ps.backoff.at(now))); reset {
 		a.redials, a.resetAt, a.dialAt = true, now, clock.Never
 	}
 	if l != a.standby {
@@ -107,7 +108,11 @@ func (ps *Set) Lost(now time.Duration, r Route, rejected bool) {
 
 // Hear notes what a message says of its path. It returns that, if the message is also for the rest of the phone.
 func (ps *Set) Hear(now time.Duration, r Route, message proto.Message, viewing int) *Path {
-	switch a, l := ps.find(r); {
+	a, l := ps.find(r)
+	if _, welcome := message.(*proto.Welcome); welcome && l != nil && l.awaitsEdge() {
+		ps.backoff.note(now, &l.dialer)
+	}
+	switch {
 	case l == nil:
 	case l == a.standby:
 		a.hearStandby(now, message)
@@ -121,7 +126,7 @@ func (ps *Set) Hear(now time.Duration, r Route, message proto.Message, viewing i
 func (ps *Set) Dial(c *clock.Clock, watching bool, overslept time.Duration) {
 	for _, a := range ps.All {
 		a.Heard = min(c.Now, a.Heard+overslept) // what a link sent meanwhile may lie unread
-		if a.giveUp(c, watching && a.stage == connected && c.Reached(a.hangUpAt())) {
+		if ps.giveUp(c, &a.leg, watching && a.stage == connected && c.Reached(a.hangUpAt()+2*ps.backoff.at(c.Now))) {
 			ps.hangUp(a)
 		}
 		if a.dial(c, a.standby) {

@@ -36,25 +36,28 @@ func (a *Path) worthRedial(now time.Duration) bool {
 }
 
 // redialling tells whether a redial is under way, and has not had its time.
-func (a *Path) redialling(c *clock.Clock) bool {
-	return a.redials && a.stage != idle && !c.Reached(a.dialAt+redialAlone)
+func (ps *Set) redialling(c *clock.Clock, a *Path) bool {
+	return a.redials && a.stage != idle && !c.Reached(a.dialAt+redialAlone+2*ps.backoff.at(c.Now))
 }
+
+// isQueued tells whether a redial waits in its edge's queue. It keeps its place there, and its turn. If that edge hangs, its standby will be welcomed.
+func (a *Path) isQueued() bool { return a.redials && a.awaitsEdge() }
 
 // redial dials a path that has been reset, once it is its turn. It tells whether a standby must wait for that.
 func (ps *Set) redial(c *clock.Clock, a *Path, watching bool) bool {
 	if !a.redials || a.stage != idle {
-		return a.redialling(c)
+		return ps.redialling(c, a)
 	}
 	share := ps.lastGrant.Grant.On
 	goesFirst := func(other *Path) bool {
-		return other.redialling(c) || other.redials && other.stage == idle && share(other.Crosses) > share(a.Crosses)
+		return ps.redialling(c, other) || other.isQueued() || other.redials && other.stage == idle && share(other.Crosses) > share(a.Crosses)
 	}
 	isBack := func(other *Path) bool {
 		return other.resetAt != 0 && other.resetAt > a.resetAt-proto.SilentAfter && other.Grade != Down && other.Kbps() >= other.ladder[min(1, other.ladder.Top())]
 	}
 	delay, _ := ps.standbyDelay(c, a, true)
 	if !watching || slices.ContainsFunc(ps.All, isBack) {
-		delay = stormTime/2 + a.within(stormTime/2)
+		delay = stormTime/2 + a.within(stormTime/2) + 2*a.spread(ps.backoff.at(c.Now))
 	}
 	if !slices.ContainsFunc(ps.All, goesFirst) && c.Reached(a.resetAt+delay) {
 		a.dialAt = c.Now

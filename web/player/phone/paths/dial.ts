@@ -87,7 +87,7 @@ export class Dialer {
     [this.stage, this.failed, this.redials, this.dialAt] = [Stage.Idle, true, false, dialAt];
   }
 
-  private giveUpAt(): Duration {
+  giveUpAt(): Duration {
     if (this.blind) return this.dialAt + GREET_WITHIN / 2;
     if (this.stage !== Stage.Connecting) return this.dialAt + GREET_WITHIN;
     if (!this.patient)

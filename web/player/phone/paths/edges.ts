@@ -1,6 +1,7 @@
 // Keeps each path to a shared link at the edge that sends on it, as in edges.go.
 import {
   ANSWER_WITHIN,
+  DIAL_ROUND_TRIPS,
   GRACE,
   GRANT_LIFE,
   GREET_WITHIN,
@@ -20,7 +21,7 @@ import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
 import type { Path } from "./path";
-import { redial, rejoin } from "./redial";
+import { isQueued, redial, rejoin } from "./redial";
 import { scout } from "./scout";
 import type { Paths } from "./set";
 
@@ -36,7 +37,7 @@ const stranded = (leg: Leg) => leg.connected && leg.status.draining && !hadPlanW
 const prefers = (a: Path, now: Duration, s: Leg) =>
   s.statusAt !== 0 && !stranded(s) && ((belongsAt(a, now, s.edge) && sends(s)) || stranded(a));
 
-const doubtsAt = (a: Path) => a.missedAt + Math.max(0, REPAIR_TIME - 4 * a.status.roundTrip - GRACE);
+const doubtsAt = (a: Path) => a.missedAt + Math.max(0, REPAIR_TIME - DIAL_ROUND_TRIPS * a.status.roundTrip - GRACE);
 
 export const covers = (now: Duration, paths: Paths, a: Path) =>
   paths.all.some(
@@ -63,7 +64,8 @@ export function miss(c: Clock, paths: Paths, late: Path, owed: number): void {
   const lives = there.some(
     (a) => c.now < a.heard + 2 * a.status.roundTrip + GRACE || (a.dialer.redialled && c.now < a.resetAt + STORM_TIME),
   );
-  if (!late.shared || late.status.overloaded || late.status.granted.grant.waiting || lives) return;
+  const busy = late.status.overloaded || paths.backoff.at(c.now) > 0;
+  if (!late.shared || busy || late.status.granted.grant.waiting || lives) return;
   for (const a of there) {
     if (a.connected && !a.missedAt) [a.missedAt, a.repairedAt] = [Math.min(c.now, late.quietUntil), owed + REPAIR_TIME];
   }
@@ -90,7 +92,7 @@ export class Steerer {
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
-    if (failing) rejoin(c, paths, a);
+    if (failing && paths.backoff.at(c.now) === 0) rejoin(c, paths, a);
     const redials = redial(c, paths, a, watching, () => this.standbyDelay(a, true)!);
     if (scout(c, paths, a, failing)) return;
     const s = a.standby;
@@ -115,13 +117,14 @@ export class Steerer {
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;
-    if ((a.wanted && !redials) || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
+    const wait = (delay ?? 0) + a.dialer.spread(paths.backoff.at(c.now));
+    if ((a.wanted && !redials) || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), wait);
   }
 
   private widen(a: Path): void {
     const [{ c }, s, others] = [this, a.standby, this.otherEdges(a)];
-    if (!s?.dialer.awaitsEdge || others.length < 2 || a.probe || a.status.overloaded) return;
-    if (!c.reached(Math.max(a.widensAt, s.dialer.dialAt + ANSWER_WITHIN))) return;
+    if (!s?.dialer.awaitsEdge || others.length < 2 || a.probe || a.status.overloaded || isQueued(a)) return;
+    if (!c.reached(Math.max(a.widensAt, s.dialer.dialAt + ANSWER_WITHIN + 2 * this.paths.backoff.at(c.now)))) return;
     const next = others[(others.indexOf(s.edge) + 1) % others.length];
     this.paths.hangUp(a);
     Object.assign(a, s);
@@ -163,7 +166,7 @@ export class Steerer {
     const { dialer } = s;
     const passedOver = stranded(a) && s.connected && a.turn < others.length;
     if (seeks && !failing && s.statusAt !== 0 && (missesPlans(s) || stranded(s) || passedOver)) {
-      dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : REDIAL_PAUSE);
+      dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : Math.max(REDIAL_PAUSE, paths.backoff.at(c.now)));
       paths.hangups.push({ link, edge: s.edge });
     }
     if (failing && dialer.stage === Stage.Idle)
@@ -171,11 +174,12 @@ export class Steerer {
     else if (!seeks && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(UNHURRIED));
     const queued = !failing && dialer.stage === Stage.Connecting && !c.reached(dialer.dialAt + 4 * a.status.roundTrip);
-    if (!queued && dialer.giveUp(c, false)) {
+    if (!queued && paths.backoff.giveUp(c, dialer, false)) {
       paths.hangups.push({ link, edge: s.edge });
       if (!failing) dialer.lost(c.now, UNHURRIED);
     }
     if (!dialer.dial(c, a.dialer)) return;
+    if (!failing && !seeks) a.turn = 0;
     s.forgetConnection();
     s.edge = others[a.turn++ % others.length];
     paths.dials.push({ link, edge: s.edge });

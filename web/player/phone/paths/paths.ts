@@ -37,6 +37,8 @@ export class Connections extends Paths {
   /** Returns the path, if the message is also for the rest of the phone. */
   hear(now: Duration, { link, edge }: Route, m: FromLink, viewing: number): Path | undefined {
     const a = this.to(link);
+    const dialer = a?.legTo(edge)?.dialer;
+    if (m.type === "welcome" && dialer?.awaitsEdge) this.backoff.note(now, dialer);
     if (a?.standby?.edge === edge) return void hearStandby(a, a.standby, now, m);
     return a?.edge === edge && a.hear(now, m, viewing) ? a : undefined;
   }
@@ -44,7 +46,8 @@ export class Connections extends Paths {
   dial(c: Clock, watching: boolean, overslept: Duration): void {
     for (const a of this.all) {
       a.heard = Math.min(c.now, a.heard + overslept);
-      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) this.hangUp(a);
+      const dead = watching && a.connected && c.reached(a.hangUpAt + 2 * this.backoff.at(c.now));
+      if (this.backoff.giveUp(c, a.dialer, dead)) this.hangUp(a);
       if (a.dialer.dial(c, a.standby?.dialer)) this.dials.push(a.route);
     }
   }
@@ -79,7 +82,8 @@ export class Connections extends Paths {
     if (!a || !leg || leg.dialer.stage === Stage.Idle) return;
     const canWait = leg === a ? a.shared && covers(now, this, a) : a.grade !== Grade.Down && a.missedAt === 0;
     const reset = leg === a && !rejected && worthRedial(now, a);
-    leg.dialer.lost(now, rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE);
+    const pause = rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE;
+    leg.dialer.lost(now, Math.max(pause, this.backoff.at(now)));
     if (reset) [a.dialer.redials, a.resetAt, a.dialer.dialAt] = [true, now, Infinity];
     if (leg === a) this.disconnected(a);
   }

@@ -13,8 +13,10 @@ export const worthRedial = (now: Duration, a: Path) =>
   !a.status.draining &&
   !a.probe;
 
-const redialling = (c: Clock, { dialer }: Path) =>
-  dialer.redials && dialer.stage !== Stage.Idle && !c.reached(dialer.dialAt + REDIAL_ALONE);
+const redialling = (c: Clock, { backoff }: Paths, { dialer }: Path) =>
+  dialer.redials && dialer.stage !== Stage.Idle && !c.reached(dialer.dialAt + REDIAL_ALONE + 2 * backoff.at(c.now));
+
+export const isQueued = ({ dialer }: Path) => dialer.redials && dialer.awaitsEdge;
 
 const waits = ({ dialer }: Path) => dialer.redials && dialer.stage === Stage.Idle;
 
@@ -33,13 +35,15 @@ export function rejoin(c: Clock, paths: Paths, a: Path): void {
 }
 
 export function redial(c: Clock, paths: Paths, a: Path, watching: boolean, standbyDelay: () => Duration): boolean {
-  if (!waits(a)) return redialling(c, a);
+  if (!waits(a)) return redialling(c, paths, a);
   const share = ({ crosses }: Path) => shareOn(paths.lastGrant.grant, crosses);
-  const goesFirst = (other: Path) => redialling(c, other) || (waits(other) && share(other) > share(a));
+  const goesFirst = (other: Path) =>
+    redialling(c, paths, other) || isQueued(other) || (waits(other) && share(other) > share(a));
   const isBack = ({ resetAt, grade, kbps, ladder }: Path) =>
     resetAt !== 0 && resetAt > a.resetAt - SILENT_AFTER && grade !== Grade.Down && kbps >= (ladder[1] ?? ladder[0]);
   let delay = standbyDelay();
-  if (!watching || paths.all.some(isBack)) delay = STORM_TIME / 2 + a.dialer.within(STORM_TIME / 2);
+  if (!watching || paths.all.some(isBack))
+    delay = STORM_TIME / 2 + a.dialer.within(STORM_TIME / 2) + 2 * a.dialer.spread(paths.backoff.at(c.now));
   if (!paths.all.some(goesFirst) && c.reached(a.resetAt + delay)) {
     a.dialer.dialAt = c.now;
     a.dialer.dial(c, a.standby?.dialer);

@@ -25,6 +25,7 @@ import {
 } from "../../plan";
 import type { Clock } from "../clock";
 import { delayOf } from "../feed";
+import { Backoff } from "./backoff";
 import { Dialer } from "./dial";
 import { type Leg, NO_GRANT, type Route } from "./leg";
 import { ONE_RUNG, Path, type Reach } from "./path";
@@ -47,6 +48,7 @@ export class Paths {
   dials: Route[] = [];
   watchedID = parseID("");
   lastGrant = NO_GRANT;
+  readonly backoff = new Backoff();
 
   constructor(
     readonly config: Dialling,
