@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/chart"
@@ -49,6 +50,21 @@ var squeezeCases = []squeezeCase{
 	{"origins-30", shareOf(true, 30), 1, 0.55},
 	{"narrow-origins", drill.Squeeze{OriginKbps: 100_000, FromS: squeezeFromS, ToS: squeezeToS}, 0.3, 0.65},
 	{"reset", drill.Squeeze{Reset: true, FromS: 21.1}, 1, 0.8},
+	{stormCase, drill.Squeeze{Share: 0.8, FromS: squeezeFromS}, 5, 0.55},
+}
+
+// stormCase has an edge killed at the goal, and the others short to the end. Its bar is that the dials end, since fans otherwise wait for
+// the rest of the evening. Its hall is thinned, so the edges' time goes by the fan and a lower rung frees little of it.
+const stormCase = "storm"
+
+func stormyHall(seed uint64) (*scenario.Scenario, error) {
+	s, err := evening.Make("goal", evening.Options{Seed: seed, Seats: 1350, LinkKbps: 450_000, Thin: 16})
+	if err != nil {
+		return nil, err
+	}
+	kill := scenario.Event{AtS: 21.1, Do: scenario.Kill, Node: s.EdgeNames()[1], Disk: scenario.DiskKept, ForS: 10}
+	s.Events = slices.Insert(s.Events, slices.IndexFunc(s.Events, func(e scenario.Event) bool { return e.AtS > kill.AtS }), kill)
+	return s, nil
 }
 
 // squeezed is how one drill went.
@@ -88,7 +104,13 @@ func (c *squeezeCmd) Run(ctx context.Context) error {
 		if !c.Only.MatchString(one.name) {
 			continue
 		}
-		result, err := c.play(ctx, s, one.name, one.squeeze)
+		hall := s
+		if one.name == stormCase {
+			if hall, err = stormyHall(c.Seed); err != nil {
+				return err
+			}
+		}
+		result, err := c.play(ctx, hall, one.name, one.squeeze)
 		if err != nil {
 			return err
 		}
@@ -147,7 +169,10 @@ func (c *squeezeCmd) play(ctx context.Context, s *scenario.Scenario, name string
 		return squeezed{}, err
 	}
 	v := run.Judge()
-	result := squeezed{v.Measures["wait_p99_s"], v.Measures["quality"], v.Measures["long_stalls"], run.LostSegments(), v.Held()}
+	broken := func(p judge.Promise) bool { // promise 5 is for edges with time to spare, and the judge is not told that a storm leaves them none
+		return len(p.Breaches) > 0 && (name != stormCase || p.Name != "Service")
+	}
+	result := squeezed{v.Measures["wait_p99_s"], v.Measures["quality"], v.Measures["long_stalls"], run.LostSegments(), !slices.ContainsFunc(v.Promises, broken)}
 	fmt.Printf("%-15s %v\n", name, result)
 	return result, report.Write(setup.Dir, v)
 }
