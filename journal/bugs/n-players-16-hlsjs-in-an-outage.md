@@ -25,6 +25,8 @@ A wrong turn: the 1.2 s first counted from the feed's last change. A camera that
 With both mends it played on after all 22 blackouts of 2 to 14 s, half of them with several tracks, and after seven of eight stops of both origins for 16 s.
 Its picture was back 2 to 5 s after the lift.
 
+A later check found that a new player, which had been told 503, got 404 between the lift and the first picture. It now waits up to 6 s, as after a withdrawal (`TestAPlayerThatTriesAgainJustAfterALiftWaitsForTheCamera`).
+
 ## What is left
 
 - In the eighth, it had been moved to a spare, which had listed a segment of sound and not yet fetched it when both origins stopped. That 404 is true, and ended it.

@@ -225,6 +225,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			return
 		}
 		feed, known := s.catalogue.Describe(r.PathValue("feed"))
+		blackedOut := feed.Renditions == nil && s.blackedOut(r.PathValue("feed"))
 		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
 			feed = s.standIn(r.PathValue("feed"))
 		} else if !known && strings.HasSuffix(r.Pattern, initRoute) {
@@ -240,7 +241,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			return
 		}
 		if feed.Renditions == nil && strings.HasSuffix(r.Pattern, ".m3u8") {
-			if s.catalogue.BlackedOut(r.PathValue("feed")) {
+			if blackedOut {
 				tryLater(w, "the camera is blacked out")
 				return
 			}

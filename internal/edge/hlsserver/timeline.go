@@ -93,14 +93,26 @@ func (s *Server) follow(name string) media.Listing {
 func (s *Server) standIn(name string) media.Description {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t, followed := s.timelines[name]; followed && t.shownTake != 0 && s.catalogue.BlackedOut(name) {
-		t.shownAt, t.followedAt = time.Now(), time.Now()
-		s.timelines[name] = t
-	}
 	if t := s.timelines[name]; t.stands() {
 		return t.described
 	}
 	return media.Description{}
+}
+
+// blackedOut also notes that the camera is expected back. So its last playlist stands, and a player that tries again at the lift waits for it.
+func (s *Server) blackedOut(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.catalogue.BlackedOut(name) {
+		return false
+	}
+	if t, followed := s.timelines[name]; followed {
+		if t.followedAt = time.Now(); t.shownTake != 0 {
+			t.shownAt = time.Now()
+		}
+		s.timelines[name] = t
+	}
+	return true
 }
 
 // awaitReturn describes a camera that the link has just ceased to know, once it is back. A new player would quit at a 404.

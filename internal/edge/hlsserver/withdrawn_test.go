@@ -152,3 +152,26 @@ func TestAPartThatIsWithdrawnOnceListedEndsEmptyWhenThePlaylistHasMovedOn(t *tes
 		get("good/camera/0/index.m3u8")
 	})
 }
+
+func TestAPlayerThatTriesAgainJustAfterALiftWaitsForTheCamera(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(1, 100)
+		m.gone, m.blackedOut, m.listing = true, true, media.Listing{}
+		time.Sleep(time.Minute)
+		during := get("good/camera/index.m3u8").Code
+		m.blackedOut = false
+		var player sync.WaitGroup
+		defer player.Wait()
+		player.Go(func() {
+			if after := get("good/camera/index.m3u8").Code; during != http.StatusServiceUnavailable || after != http.StatusOK {
+				t.Errorf("it gets %d, and after the lift %d", during, after)
+			}
+		})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		m.gone = false
+		m.publish(2, 131)
+	})
+}
