@@ -119,3 +119,32 @@ func TestARungThatTricklesInFarBehindItsBaseIsMissing(t *testing.T) {
 		t.Errorf("at half speed the missing rungs are %q", missing)
 	}
 }
+
+// Both origins are slow, so the link would stay with either for seconds. Each part comes to one of them long before the other.
+func TestALinkWhoseOriginsAreAllSlowTakesEachPartFromOneThatHasIt(t *testing.T) {
+	t.Parallel()
+	s := newShedding()
+	s.film(0, media.Parts-1, 0, 0)
+	ref := s.camera.Ref(1, 0)
+	s.Fetch(s.now, ref)
+	source := s.Work().Requests[0].To
+	wait := func(long time.Duration) {
+		for end := s.now + long; s.now < end; s.now += tick {
+			for place := range origins {
+				s.Pulsed(s.now, relay.Source{Origin: true, Place: place})
+			}
+			s.Advance(s.now)
+			for _, request := range s.Work().Requests {
+				source = request.To
+			}
+		}
+	}
+	for index := range media.Parts {
+		has := relay.Source{Origin: true, Place: index % origins}
+		s.Hear(s.now, relay.News{Origin: fmt.Sprint("o", has.Place), ID: s.camera.ID, Seq: 1, Index: index, Sizes: []int{1, 1}})
+		if wait(media.PartTime + 2*tick); index > 1 && source != has {
+			t.Fatalf("part %d is awaited from %v, and only %v has it", index, source, has)
+		}
+		s.Keep(s.now, has, s.camera.Parts(ladder, 1, 0)[index])
+	}
+}

@@ -389,7 +389,7 @@ func (r *Relay) Advance(now time.Duration) {
 			s.waiting, s.lag, s.owed, s.owedAt = now, 0, 0, now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)
-		case r.isShed(s, s.source):
+		case r.isUnsent(now, s):
 			r.turnToHolder(now, s)
 		case !r.sources.late(now, s.ref, s.source, s.waiting):
 		case !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
@@ -411,12 +411,17 @@ func (r *Relay) without(ref media.Ref) (origins []Source) {
 	return origins
 }
 
-// isShed tells whether a source is an origin that has yet to be sent a segment's next part, though it has its base.
-func (r *Relay) isShed(s *segment, source Source) bool {
-	return source.Origin && source.Place < len(r.config.Names) && r.lacks(r.config.Names[source.Place], s.ref, len(s.parts))
+// isUnsent tells whether a segment's source is an origin that has yet to be sent the next part: it has only the base of that, or no origin
+// is prompt and this one has not announced it. Nothing is then on its way that another would send twice.
+func (r *Relay) isUnsent(now time.Duration, s *segment) bool {
+	if !s.source.Origin || s.source.Place >= len(r.config.Names) {
+		return false
+	}
+	name := r.config.Names[s.source.Place]
+	return r.lacks(name, s.ref, len(s.parts)) || r.sources.allFailing(now) && !r.holds(name, s.ref, len(s.parts))
 }
 
-// turnToHolder takes one segment to an origin that has its rung. The one that is left is not at fault, and keeps all else.
+// turnToHolder takes one segment to an origin that has its next part. The one that is left is not at fault, and keeps all else.
 func (r *Relay) turnToHolder(now time.Duration, s *segment) {
 	for place, name := range r.config.Names {
 		if other := (Source{Origin: true, Place: place}); now > s.waiting+shedPatience && r.holds(name, s.ref, len(s.parts)) {
