@@ -30,6 +30,9 @@ const (
 	askTime = 2 * time.Second
 	// graceTime is all that a caller waits for a witness whose last call got no answer.
 	graceTime = 50 * time.Millisecond
+	// sparedFor is how long a witness that is short of processor time gets only the reads that the others do not answer within graceTime.
+	// Controllers read a dozen times a second, which costs an origin as much as the lowest rungs of six cameras do.
+	sparedFor = 3 * time.Second
 	// A compromised witness could have a controller check signatures without end. It gets a twentieth of a core, after one full answer.
 	checksPerSecond, checksAtOnce = 1000, 50_000
 )
@@ -52,6 +55,8 @@ type remote struct {
 	failure error  // of the last call, or of its last write
 	silent  bool   // the last call got no answer
 	host    string // the address at which it was last reached
+	// sparedUntil is set by an answer with StrainedHeader.
+	sparedUntil time.Time
 
 	// The plan that it last named, if that is genuine, and the last that had no trusted signature.
 	named, untrusted plan.ID
@@ -64,6 +69,8 @@ type answer struct {
 	tag     string
 	machine string // what came in machineHeader
 	trouble error  // and in troubleHeader
+	// strained says that it had StrainedHeader.
+	strained bool
 }
 
 // NewPanel dials nobody yet.
@@ -112,7 +119,7 @@ func (p *Panel) dialer(w venue.Witness) func(ctx context.Context, network, addre
 // Poll has every witness write, and waits for all, so that Failures is no older than the call.
 func (p *Panel) Poll(ctx context.Context) {
 	remotes := p.current()
-	replies := p.callAll(ctx, remotes, "&"+tryQuery, nil)
+	replies := p.callAll(ctx, remotes, "&"+tryQuery, nil, nil)
 	for range remotes {
 		select {
 		case <-ctx.Done():
@@ -165,11 +172,24 @@ type reply struct {
 }
 
 // callAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
-func (p *Panel) callAll(ctx context.Context, remotes []*remote, query string, offers register.Offers) <-chan reply {
+// Unless over is nil, a witness that is spared is called late, and not at all if that is closed by then.
+func (p *Panel) callAll(ctx context.Context, remotes []*remote, query string, offers register.Offers, over <-chan struct{}) <-chan reply {
 	body, _ := json.Marshal(offers) // strings and integers
 	replies := make(chan reply, len(remotes))
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for i, r := range remotes {
-		go func() { replies <- reply{i, p.ask(context.WithoutCancel(ctx), r, query, body)} }()
+		spared := over != nil && len(offers) == 0 && time.Now().Before(r.sparedUntil)
+		go func() {
+			if spared {
+				select {
+				case <-over:
+					return
+				case <-time.After(graceTime):
+				}
+			}
+			replies <- reply{i, p.ask(context.WithoutCancel(ctx), r, query, body)}
+		}()
 	}
 	return replies
 }
@@ -184,11 +204,13 @@ func (p *Panel) askAll(ctx context.Context, remotes []*remote, offers register.O
 		}
 	}
 	p.mu.Unlock()
-	replies, limit := p.callAll(ctx, remotes, "", offers), askTime
+	over := make(chan struct{})
+	replies, limit := p.callAll(ctx, remotes, "", offers, over), askTime
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)*2/3)
 	}
 	return func(yield func(int, map[string]register.Held) bool) {
+		defer close(over)
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		var grace <-chan time.Time
@@ -224,7 +246,9 @@ func (p *Panel) ask(ctx context.Context, r *remote, query string, body []byte) m
 	if r.failure, r.silent = cmp.Or(err, said.trouble), err != nil; err != nil {
 		return nil
 	}
-	r.last, r.keys = said, keys
+	if r.last, r.keys, r.sparedUntil = said, keys, (time.Time{}); said.strained {
+		r.sparedUntil = time.Now().Add(sparedFor)
+	}
 	return said.held
 }
 
@@ -245,6 +269,7 @@ func (p *Panel) call(ctx context.Context, r *remote, query string, body []byte, 
 		return answer{}, err
 	}
 	said := known
+	said.strained = response.Header.Get(StrainedHeader) != ""
 	if said.machine, said.trouble = response.Header.Get(machineHeader), nil; response.Header.Get(troubleHeader) != "" {
 		said.trouble = errors.New(response.Header.Get(troubleHeader))
 	}

@@ -28,6 +28,8 @@ const (
 	path = "/v1/votes"
 	// Route is where a Witness is to be served, to controllers only.
 	Route = "POST " + path
+	// StrainedHeader may be added to a witness's answers by a node that is short of processor time. It is then spared most reads.
+	StrainedHeader = "Kestrel-Strained"
 	// troubleHeader comes with the answers of a witness whose last write has failed, and says why.
 	troubleHeader = "Kestrel-Trouble"
 	// tryQuery asks the witness to show that it can write, though it has nothing new.

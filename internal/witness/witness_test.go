@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func TestAWitnessAnswersOnlyWithWhatIsOnItsDisk(t *testing.T) {
 }
 
 // panelOf has one witness that runs, as o0.
-func panelOf(t *testing.T, w *Witness, dir string) *Panel {
+func panelOf(t *testing.T, w http.Handler, dir string) *Panel {
 	server := httptest.NewUnstartedServer(w)
 	t.Cleanup(server.Close)
 	v := venue.Default()
@@ -244,5 +245,31 @@ func TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded(t *testing.T) {
 		if call(panel); panel.Failures()["o0"] == nil {
 			t.Errorf("after %s it is still taken for well", name)
 		}
+	}
+}
+
+func TestAStrainedWitnessGetsEveryOfferButOnlyTheReadsThatNeedIt(t *testing.T) {
+	var calls atomic.Int64
+	w := Open(t.TempDir())
+	panel := panelOf(t, http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		calls.Add(1)
+		answer.Header().Set(StrainedHeader, "1")
+		w.ServeHTTP(answer, r)
+	}), t.TempDir())
+	if first, needed := ask(t, panel, nil), ask(t, panel, nil); len(first) != 1 || len(needed) != 1 || calls.Load() != 2 {
+		t.Fatalf("with no other witness, two reads get %d and %d answers by %d calls", len(first), len(needed), calls.Load())
+	}
+	over, cancel := context.WithCancel(t.Context())
+	cancel() // as if the others had answered
+	for _, offers := range []register.Offers{nil, nil, nil, {"drain/1": {Copy: register.Copy{Record: drain}}}} {
+		for range panel.Client(nil).Ask(over, offers) {
+			continue
+		}
+	}
+	for began := time.Now(); calls.Load() < 3 && time.Since(began) < askTime; time.Sleep(graceTime) {
+		continue
+	}
+	if time.Sleep(2 * graceTime); calls.Load() != 3 {
+		t.Errorf("three reads that did not need it, and an offer, took %d calls", calls.Load()-2)
 	}
 }
