@@ -71,7 +71,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
 	mux.Handle("POST "+ingest.LogPath, trust.Only(o.answer(func(*catalog.Catalog) bool { return true }, o.serveLog), trust.Controller))
-	mux.Handle(witness.Route, trust.Only(witness.Open(o.node.DataDir), trust.Controller))
+	mux.Handle(witness.Route, trust.Only(o.asWitness(witness.Open(o.node.DataDir)), trust.Controller))
 	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ingest.ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
 		mux.ServeHTTP(w, r)
@@ -264,7 +264,7 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 		}
 	})
 	answer := headers{ingest.WatchedHeader: watched.String()}
-	if o.node.Strained() {
+	if o.lag.Strained() {
 		answer[ingest.TiredHeader] = "1"
 	}
 	return status, answer, err

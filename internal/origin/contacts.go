@@ -29,8 +29,8 @@ type declaredSignal struct {
 	at time.Time
 }
 
-// stale allows for a declaration that is late. Each segment begins with one.
-func (s declaredSignal) stale() bool { return time.Since(s.at) > 2*catalog.OffAirAfter }
+// stale allows for a declaration that is late. Each segment begins with one, or each third at an origin that is short of processor time.
+func (s declaredSignal) stale() bool { return time.Since(s.at) > 3*catalog.OffAirAfter }
 
 func (c *contacts) hearSignal(take media.ID, signal *ingest.Signal) {
 	c.mu.Lock()

@@ -28,7 +28,11 @@ func (o *origin) serveLog(r *http.Request) (int, any, error) {
 	if request.Filled {
 		o.founded.LoadOrStore(controller.Name, false)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), originlog.HoldFor)
+	hold := originlog.HoldFor
+	if o.lag.Strained() { // these are a third of its calls
+		hold = originlog.LongHold
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), hold)
 	defer cancel()
 	var reply originlog.Reply
 	answer := func(now time.Time) (news bool, _ error) {

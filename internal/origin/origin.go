@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,8 +42,15 @@ const (
 	memoryBytes = 512 << 20
 )
 
+// lag is how a node tells that it is short of processor time.
+type lag interface {
+	Strained() bool
+	Tired() bool
+}
+
 type origin struct {
 	node      *node.Node
+	lag       lag
 	ladder    plan.Ladder
 	replays   *replaystore.Store
 	reads     singleflight.Group // so that one of the many who ask for a segment on the disk reads it
@@ -62,17 +70,17 @@ type origin struct {
 	catalog *catalog.Catalog
 	clients []*client
 	thin    []thinSeq
-	changed chan struct{} // closed, and replaced, after each update
+	waiters []*waiter
 }
 
 // Run is the role of an origin.
 func Run(ctx context.Context, n *node.Node) error {
 	go boundHeap(ctx, n)
-	return run(ctx, n, replaystore.OS{})
+	return run(ctx, n, n, replaystore.OS{})
 }
 
-func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
-	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
+func run(ctx context.Context, n *node.Node, lag lag, disk replaystore.Disk) error {
+	o := &origin{node: n, lag: lag, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), readers: make(chan struct{}, maxReads)}
 	o.challenges, o.inquiries, o.books = newChallengeQueue(), newChallengeQueue(), openBooks(n.DataDir)
 	config := catalog.Config{
 		Name: n.Name, Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
@@ -141,33 +149,51 @@ func (o *origin) look(f func(now time.Time)) {
 	f(time.Now())
 }
 
-// update gives f the catalog, and then has all who await it look again.
+// update gives f the catalog, and then all who await it. It wakes only those that are done, since waking costs more than a part does.
 func (o *origin) update(f func(now time.Time)) {
 	o.look(func(now time.Time) {
 		f(now)
-		close(o.changed)
-		o.changed = make(chan struct{})
+		o.waiters = slices.DeleteFunc(o.waiters, func(w *waiter) bool { return w.ends(now) })
 	})
 }
 
-// await gives f the catalog after each update, until f is done or fails, or ctx ends.
-func (o *origin) await(ctx context.Context, f func(now time.Time) (done bool, err error)) (err error) {
-	for ctx.Err() == nil {
-		var done bool
-		var changed chan struct{}
-		o.look(func(now time.Time) {
-			done, err = f(now)
-			changed = o.changed
-		})
-		if done || err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+// waiter is a call of await.
+type waiter struct {
+	look  func(now time.Time) (done bool, err error)
+	ended chan error
+}
+
+func (w *waiter) ends(now time.Time) bool {
+	done, err := w.look(now)
+	if done = done || err != nil; done {
+		w.ended <- err
 	}
-	return ctx.Err()
+	return done
+}
+
+// await gives f the catalog now and after each update, until f is done or fails, or ctx ends.
+func (o *origin) await(ctx context.Context, f func(now time.Time) (done bool, err error)) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	w := &waiter{f, make(chan error, 1)}
+	o.look(func(now time.Time) {
+		if !w.ends(now) {
+			o.waiters = append(o.waiters, w)
+		}
+	})
+	select {
+	case err := <-w.ended:
+		return err
+	case <-ctx.Done():
+	}
+	o.look(func(time.Time) {
+		if i := slices.Index(o.waiters, w); i >= 0 { // or else it has just ended, and may have taken work
+			o.waiters = slices.Delete(o.waiters, i, i+1)
+			w.ended <- ctx.Err()
+		}
+	})
+	return <-w.ended
 }
 
 func (o *origin) tick(ctx context.Context) {
@@ -175,7 +201,7 @@ func (o *origin) tick(ctx context.Context) {
 	defer loop.Rest()
 	for sleep.For(ctx, tickEvery) {
 		o.update(func(now time.Time) {
-			if o.catalog.Tick(now, o.limits()); o.node.Tired() {
+			if o.catalog.Tick(now, o.limits()); o.lag.Tired() {
 				o.catalog.Tired(now)
 			}
 			o.supplyWaiting(now)

@@ -22,12 +22,8 @@ func (o *origin) keepSuccessions(ctx context.Context) {
 		slog.Warn("cannot read how far the cameras' HLS numbers had got", "error", err)
 	}
 	o.look(func(time.Time) { o.catalog.RestoreSuccessions(saved) })
-	for sleep.For(ctx, tickEvery) {
-		var all catalog.Successions
-		var due bool
-		if o.look(func(time.Time) { all, due = o.catalog.UnsavedSuccessions(saved) }); !due {
-			continue
-		}
+	var all catalog.Successions
+	for o.await(ctx, func(time.Time) (due bool, _ error) { all, due = o.catalog.UnsavedSuccessions(saved); return due, nil }) == nil {
 		if o.replays.SaveSuccessions(all) == nil { // probeDisk reports a disk that fails
 			saved = all
 		} else {

@@ -28,7 +28,7 @@ type thinSeq struct {
 // cutFirst makes one seq of a replay from some footage's, and notes what that leaves to do.
 func (o *origin) cutFirst(replay media.Description, seq int, footage catalog.Footage, index int, source []*media.Segment, parts int) error {
 	first := source
-	if o.node.Strained() && o.holdsBack(footage.From.ID()) {
+	if o.lag.Strained() && o.holdsBack(footage.From.ID()) {
 		first = only(source, ingest.FirstTracks)
 	}
 	err := o.cutSeq(replay, seq, first, parts)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 // While the cameras hold rungs back, work that can wait rests for restShare times as long as it has just taken. So it has a third of
@@ -32,16 +33,26 @@ func (o *origin) yield(ctx context.Context, began time.Time) {
 
 // pollRest is how long a poll waits at an origin that has no time for its cameras. Polls can be as much work as
 // the lowest rungs, and each node asks again only once it is answered. A controller still hears that answer in time.
-// One that is tired is late for those anyway, and rests twice as long.
-const pollRest = 375 * time.Millisecond
+// One that is tired is late for those anyway, and rests for tiredRest more.
+const pollRest, tiredRest = 375 * time.Millisecond, 1500 * time.Millisecond
 
-// afterVideo holds up those calls that ask for something and bring nothing. A witness's are not among them, since a drain is confirmed by reads.
+// afterVideo holds up those calls that ask for something and bring nothing.
 func (o *origin) afterVideo(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if 0 <= r.ContentLength && r.ContentLength <= int64(len("null")) && o.node.Strained() && o.short() {
-			if sleep.For(r.Context(), pollRest); o.node.Tired() {
-				sleep.For(r.Context(), pollRest)
+		if 0 <= r.ContentLength && r.ContentLength <= int64(len("null")) && o.lag.Strained() && o.short() {
+			if sleep.For(r.Context(), pollRest); o.lag.Tired() {
+				sleep.For(r.Context(), tiredRest)
 			}
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+// asWitness answers at once, since a drain is confirmed by reads. A short origin asks for fewer of them instead.
+func (o *origin) asWitness(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if o.lag.Strained() {
+			w.Header().Set(witness.StrainedHeader, "1")
 		}
 		h.ServeHTTP(w, r)
 	})

@@ -13,8 +13,8 @@ import (
 const (
 	// watchedFor outlasts the two seqs after which edges that take turns among two origins ask the same one again.
 	watchedFor = 2*plan.SegmentTime + time.Second
-	// shortFor outlasts the pause between two calls of an encoder that holds rungs back.
-	shortFor = plan.SegmentTime
+	// shortFor outlasts the pause between two calls of an encoder that holds rungs back, and uploadShortFor that of a replay's upload.
+	shortFor, uploadShortFor = plan.SegmentTime, 5 * plan.SegmentTime
 )
 
 // demand is a take's.
@@ -47,8 +47,10 @@ func (c *Catalog) Watched(now time.Time, id media.ID) (tracks media.Tracks) {
 
 // HoldsBack says that a take's encoder has higher rungs that it will send later. They are not copied from a peer meanwhile.
 func (c *Catalog) HoldsBack(now time.Time, id media.ID) {
-	if t := c.find(id); t != nil {
+	if t := c.find(id); t != nil && isLive(t) {
 		t.shortUntil = now.Add(shortFor)
+	} else if t != nil {
+		t.shortUntil = now.Add(uploadShortFor)
 	}
 }
 

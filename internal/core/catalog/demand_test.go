@@ -90,3 +90,30 @@ func TestATakeOfWhichOnlyAHigherRungHasComeTakesItsBaseAtAnySeq(t *testing.T) {
 		}
 	}
 }
+
+func TestATiredOriginDoesNotCopyWhatItsEncoderIsStillSending(t *testing.T) {
+	c := twoRungs()
+	meet(t, c)
+	id, _ := camera(t, c, "main")
+	a := media.Announce(oneRung(id.Ref(1, 0), make([]byte, seqBytes)))
+	a.Born, a.Sizes, a.Digests = now, append(a.Sizes, 0), append(a.Digests, media.Digest{})
+	if err := c.Announced(now, 0, a); err != nil {
+		t.Fatal(err)
+	}
+	for _, after := range []time.Duration{5 * time.Second, 7 * time.Second} {
+		c.Tired(now.Add(after))
+		if _, copies := c.NextCopy(now.Add(after), 0); copies != (after > tiredCopyAfter) {
+			t.Errorf("after %v, that it is copied is %v", after, copies)
+		}
+	}
+}
+
+func TestAnUploadThatRestsBetweenItsRungsIsStillHeldBack(t *testing.T) {
+	c, d := twoRungs(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}
+	if err := c.Declare(now, d); err != nil {
+		t.Fatal(err)
+	}
+	if c.HoldsBack(now, d.ID()); !c.HeldBack(now.Add(8*time.Second), d.ID()) || c.HeldBack(now.Add(uploadShortFor), d.ID()) {
+		t.Error("its rungs are copied during its longest rest, or never")
+	}
+}

@@ -14,13 +14,16 @@ import (
 // Cameras lists each camera's current take, by name.
 func (c *Catalog) Cameras() (all []Status) {
 	for _, t := range c.kept {
-		if isLive(t) && c.find(media.ID{Feed: t.Feed}) == t {
+		if c.isCamera(t) {
 			all = append(all, c.status(t))
 		}
 	}
 	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Feed, b.Feed) })
 	return all
 }
+
+// isCamera tells whether a take is a camera's current one.
+func (c *Catalog) isCamera(t *take) bool { return isLive(t) && c.find(media.ID{Feed: t.Feed}) == t }
 
 // OtherTakes lists a camera's takes besides its current one, the latest first. It leaves out any that would be gone before a cut of it came.
 func (c *Catalog) OtherTakes(now time.Time, current media.ID) (all []Status) {

@@ -26,6 +26,8 @@ const (
 	copyAfter = 300 * time.Millisecond
 	// copyAgain is the pause before a copy that failed is tried again.
 	copyAgain = 2 * time.Second
+	// tiredCopyAfter is about as long as an encoder goes on sending a seq to an origin that is short of processor time.
+	tiredCopyAfter = 3 * copyAgain
 )
 
 type peer struct {
@@ -246,7 +248,9 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 			due = due.Add(copyAgain)
 		}
 		heldBack := c.slowToCome(now, s.take)
-		if heldBack { // it is most likely on its way, and a copy would slow it further
+		if now.Before(c.tiredUntil) { // it is most likely on its way, and a copy would slow it further
+			due = due.Add(tiredCopyAfter)
+		} else if heldBack {
 			due = due.Add(copyAgain)
 		}
 		wanted := s.heldBy[from] != 0 && (s.state == absent || s.state == unreadable || s.gainsFrom(from) && !heldBack) && !now.Before(due) && (room || s.take.Kind == media.Live)

@@ -47,7 +47,13 @@ func (c *Catalog) cannotSave() error {
 }
 
 func (c *Catalog) usualCutBytes() int64 {
-	return int64(UsualCutSeqs*max(1, len(c.Cameras()))) * int64(c.config.Limits.SeqBytes())
+	cameras := 0
+	for _, t := range c.kept {
+		if c.isCamera(t) {
+			cameras++
+		}
+	}
+	return int64(UsualCutSeqs*max(1, cameras)) * int64(c.config.Limits.SeqBytes())
 }
 
 func megabytes(bytes int64) float64 { return float64(bytes) / (1 << 20) }

@@ -5,6 +5,8 @@ import "time"
 const (
 	// HoldFor is how long an origin holds a call for which it has no news. It bounds the time for which an entry waits at a keeper.
 	HoldFor = 500 * time.Millisecond
+	// LongHold is that for an origin that is short of processor time.
+	LongHold = 2 * HoldFor
 	// silentAfter is the time without a call after which a keeper is taken to be away.
 	silentAfter = 4 * HoldFor
 )
