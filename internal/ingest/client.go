@@ -58,6 +58,7 @@ type Client struct {
 	calls        sync.WaitGroup
 	clocks       clocks
 	marks        marks
+	spares       *spares
 
 	mu      sync.Mutex
 	runs    map[string]run    // by short name
@@ -68,7 +69,7 @@ type Client struct {
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{venue: func() *venue.Venue { return v }, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, ranks: map[media.ID]rank{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{venue: func() *venue.Venue { return v }, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, ranks: map[media.ID]rank{}, newest: map[string]turns{}, spares: newSpares(), http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -247,7 +248,7 @@ func (c *Client) putParcel(ctx context.Context, p Parcel, send sendParts) error 
 	if len(p.Parts) < cmp.Or(f.Parts, media.Parts) && len(p.Parts[len(p.Parts)-1][0]) > 0 {
 		limit = partTime
 	}
-	mine := c.takeTurns(p)
+	mine := c.takeTurns(p, limit == partTime && f.Length == 0)
 	defer c.leave(mine)
 	err := c.send(ctx, f, p.Seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
 		ctx, watch, cancel := c.whileReceived(ctx)
@@ -263,16 +264,22 @@ func (c *Client) putParcel(ctx context.Context, p Parcel, send sendParts) error 
 		if limit == partTime {
 			go watch()
 		}
+		told := c.declarationOf(id, f)
 		put := func(first int, declare bool) error {
 			if declare {
 				if _, err := c.declare(ctx, o, id, f); err != nil {
 					return err
 				}
+				c.spares.declared(o.Name, told)
 			}
-			return send(ctx, o, id, first, began)
+			err := send(ctx, o, id, first, began)
+			if err == nil && f.Length == 0 {
+				c.spares.answered(o.Name, f.Name, began)
+			}
+			return err
 		}
-		if first > 0 {
-			err := put(first, revised)
+		if first > 0 || f.Length == 0 && c.spares.knows(o.Name, told) {
+			err := put(first, revised && first > 0)
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err
 			}
@@ -313,6 +320,7 @@ func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq 
 		return said, err
 	}
 	said.Tired = answer.Header.Get(TiredHeader) != ""
+	c.spares.heard(o.Name, id.Feed, call.tracks, said.Tired)
 	for name := range strings.SplitSeq(answer.Header.Get(WatchedHeader), ",") {
 		if t, ok := media.ParseTrack(name); ok {
 			said.Watched |= 1 << t

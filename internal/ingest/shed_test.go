@@ -60,9 +60,10 @@ type hall struct {
 	unwatched string
 	tired     atomic.Bool
 
-	mu    sync.Mutex
-	came  map[stored][]time.Duration
-	calls []string // of replays
+	mu       sync.Mutex
+	came     map[stored][]time.Duration
+	calls    []string // of replays
+	declared int
 }
 
 type stored struct {
@@ -87,11 +88,15 @@ func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
 	defer h.mu.Unlock()
 	path, query := strings.Split(r.URL.Path, "/"), r.URL.Query()
 	if !query.Has("part") {
+		h.declared++
 		_ = json.NewEncoder(w).Encode(map[string]bool{"short": h.tired.Load(), "saved": true})
 		return
 	}
 	_, _ = io.Copy(io.Discard, r.Body)
 	feed, tracks := media.ParseID(path[3]).Feed, strings.Split(cmp.Or(query.Get("tracks"), "0,1,2,3,4,5"), ",")
+	if h.tired.Load() {
+		w.Header().Set(TiredHeader, "1")
+	}
 	if feed == "clip" {
 		h.calls = append(h.calls, path[4]+":"+query.Get("tracks"))
 		return
@@ -111,9 +116,6 @@ func (h *hall) serve(w http.ResponseWriter, r *http.Request, origin int) {
 	}
 	if feed != h.unwatched {
 		w.Header().Set(WatchedHeader, "0,1")
-	}
-	if h.tired.Load() {
-		w.Header().Set(TiredHeader, "1")
 	}
 }
 
@@ -417,6 +419,128 @@ func TestAnEncoderDoesNotWaitToStopForOriginsThatTakeNothing(t *testing.T) {
 		out.Post(Parcel{Feed: Feed{Name: "0"}, Parts: []Part{slices.Repeat(Part{{1}}, len(smallLadder))}})
 		if out.Close(); time.Since(h.began) > stopSilence {
 			t.Errorf("it took %v", time.Since(h.began))
+		}
+	})
+}
+
+func TestATiredOriginIsSparedOnlyDeclarationsThatSayNothingNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(t, newBottleneck(0))
+		c, feed, seq := h.client(), Feed{Name: "0"}, 0
+		defer c.Close()
+		want := func(seqs, declarations int) {
+			t.Helper()
+			h.declared = 0
+			for range seqs {
+				if seq++; c.PutParts(t.Context(), feed, seq, []Part{make(Part, len(smallLadder))}, 0) != nil {
+					t.Fatal("a part was refused")
+				}
+				time.Sleep(plan.SegmentTime)
+			}
+			if h.declared != declarations {
+				t.Errorf("%d seqs up to %d had %d declarations, want %d", seqs, seq, h.declared, declarations)
+			}
+		}
+		want(3, 3)
+		h.tired.Store(true)
+		want(4, 2)
+		feed.Dates = media.Dates{{Seq: seq, Filmed: 1}}
+		want(2, 1)
+		want(6, 2)
+	})
+}
+
+// tiredHall has six cameras on two origins that pay for each call, and have so little time that the base alone nearly fills them.
+func tiredHall(t *testing.T, kbps int64, from time.Duration) *hall {
+	h := newHall(t, newBottleneck(12_000), newBottleneck(12_000))
+	h.squeeze(from, time.Hour, kbps, true, h.ways...)
+	return h
+}
+
+func TestOnlyOneOfTwoTiredOriginsIsSentASeqAsItIsFilmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := tiredHall(t, 2000, 2*plan.SegmentTime)
+		h.film(6, 12, nil)
+		twice := 0
+		for camera := range 6 {
+			for seq := 5; seq < 12; seq++ {
+				var calls []int
+				for origin := range h.ways {
+					came := h.came[stored{origin, seq, fmt.Sprint(camera), 0}]
+					if len(came) < media.Parts || came[media.Parts-1] > filmedAt(seq, media.Parts-1)+plan.SegmentTime {
+						t.Fatalf("camera %d: seq %d came to o%d at %v", camera, seq, origin, came)
+					}
+					calls = append(calls, len(slices.Compact(slices.Clone(came))))
+				}
+				if slices.Min(calls) > 1 {
+					twice++
+				}
+				if late := h.lateness(camera, seq, 0); late > plan.SegmentTime {
+					t.Errorf("camera %d: seq %d took %v calls, and was %v late", camera, seq, calls, late)
+				}
+			}
+		}
+		if twice > 6*7/2 {
+			t.Errorf("%d of 42 seqs went to both origins as they were filmed", twice)
+		}
+	})
+}
+
+func TestAnOriginThatIsSparedTakesOverFromOneThatHangs(t *testing.T) {
+	for hung := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			h := tiredHall(t, 2000, 2*plan.SegmentTime)
+			time.AfterFunc(filmedAt(6, 2), func() {
+				h.ways[hung].turn <- struct{}{}
+				time.Sleep(3 * plan.SegmentTime)
+				<-h.ways[hung].turn
+			})
+			h.film(6, 12, nil)
+			for camera := range 6 {
+				for seq := 6; seq < 10; seq++ {
+					came := h.came[stored{1 - hung, seq, fmt.Sprint(camera), 0}]
+					if len(came) < media.Parts || came[2] > filmedAt(seq, 2)+3*partTime {
+						t.Errorf("camera %d: with o%d hung, seq %d came to the other at %v", camera, hung, seq, came)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestASegmentThatFansHaveBegunToPlayIsFinishedHoweverLateTheBaseIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := tiredHall(t, 1500, filmedAt(3, 5))
+		h.film(6, 8, nil)
+		for camera := range 6 {
+			if base, first := h.lateness(camera, 3, 0), h.lateness(camera, 3, 1); first > base+plan.SegmentTime {
+				t.Errorf("camera %d: its base was %v late, and its rung 1 %v", camera, base, first)
+			}
+		}
+	})
+}
+
+func TestAReplayLeavesATiredAndSlowOriginTimeForItsCameras(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const call = 300 * time.Millisecond // and as much for its declaration
+		h := newHall(t, newBottleneck(0))
+		h.roundTrip = call
+		h.tired.Store(true)
+		c, some := h.client(), []byte{1}
+		defer c.Close()
+		var mu sync.Mutex
+		var begun []time.Duration
+		_, err := c.Upload(t.Context(), Upload{Feed: Feed{Name: media.ID{Feed: "clip", Take: 1}.String(), Length: 4}, Progress: func(int) {}, Seq: func(int) ([]Part, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			begun = append(begun, time.Since(h.began))
+			return []Part{{some, some, some}}, nil
+		}})
+		if got := strings.Join(h.calls, " "); err != nil || got != "0:0 1:0,1 2:0,1 3:0,1 0:1 0:2 1:2 2:2 3:2" {
+			t.Fatalf("the calls were %q: %v", got, err)
+		}
+		if begun[1] > time.Second || begun[3]-begun[2] < time.Second || begun[3]-begun[2] >= plan.SegmentTime || begun[6]-begun[5] < (restShare+1)*2*call {
+			t.Errorf("the four seqs, and then their other rungs, began at %v", begun)
 		}
 	})
 }

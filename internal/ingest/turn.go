@@ -29,26 +29,41 @@ type turn struct {
 	revised bool
 	// unattended says that its caller has gone on, and merged that a later call has its parts.
 	begun, unattended, merged bool
+	// lingers is nil unless it waits for the rest of its seq (spare.go). hurry ends that.
+	lingers context.Context
+	hurry   func()
+	spared  bool // it, or an earlier one of its seq, has lingered
 }
+
+func (t *turn) wasSpared(seq int) bool { return t != nil && t.seq == seq && t.spared }
 
 // turns has one for each origin, by name.
 type turns map[string]*turn
 
 var errMerged = Refuse(http.StatusAlreadyReported, "a later call has these parts")
 
-// takeTurns queues a parcel's calls.
-func (c *Client) takeTurns(p Parcel) turns {
+// takeTurns queues a parcel's calls. With open, more of its seq is to come.
+func (c *Client) takeTurns(p Parcel, open bool) turns {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mine := turns{}
+	mine, before := turns{}, c.newest[p.Feed.Name]
 	for _, o := range c.origins() {
 		over := make(chan struct{})
 		t := &turn{over: over, end: sync.OnceFunc(func() { close(over) }), seq: p.Seq, first: p.Sent, revised: p.Feed.Revised}
 		if p.Sent > 0 {
-			t.after = c.newest[p.Feed.Name][o.Name]
+			t.after = before[o.Name]
 		}
-		if last := t.after; last != nil && last.seq == t.seq && last.first > 0 && last.unattended && !last.begun {
+		if last := t.after; last != nil && last.seq == t.seq && (last.first > 0 || last.lingers != nil) && last.unattended && !last.begun {
 			last.merged, t.after, t.first, t.revised = true, last.after, min(t.first, last.first), t.revised || last.revised
+		}
+		if last := before[o.Name]; last != nil && last.lingers != nil {
+			last.hurry()
+		}
+		t.spared = before[o.Name].wasSpared(t.seq)
+		// One origin gets all of a seq as it is filmed.
+		if ahead, follows := c.spares.follows(o.Name, p.Feed.Name); open && follows && !before[ahead].wasSpared(t.seq) {
+			t.spared = true
+			t.lingers, t.hurry = context.WithTimeout(c.life, partTime) // in case that origin, or the camera, has stopped
 		}
 		mine[o.Name] = t
 	}
@@ -72,6 +87,9 @@ func (c *Client) await(ctx context.Context, t *turn) (first int, revised bool, _
 	c.mu.Lock()
 	after := t.after
 	c.mu.Unlock()
+	if t.lingers != nil {
+		<-t.lingers.Done()
+	}
 	if after != nil {
 		select {
 		case <-after.over:

@@ -15,12 +15,17 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/shed"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // uploadPatience is for how long an upload waits for an origin while no other has all of it. That outlasts the restart of a process.
 const uploadPatience = 4 * callTime
+
+// restShare times as long as the last call took, a replay's next higher rung waits for an origin that is short of processor time. Each has its
+// whole seq saved again.
+const restShare = 3
 
 // FirstTracks are those of a replay that fans cannot wait for: the base, and the rung that most of them are granted.
 const FirstTracks = media.AllSides | 1<<0 | 1<<1
@@ -97,10 +102,13 @@ func (u uploader) send(ctx context.Context, seqs []int) error {
 	owed := make([]media.Tracks, u.Length)
 	var short atomic.Bool
 	err := u.each(ctx, seqs, &short, func(ctx context.Context, seq int) error {
+		began := time.Now()
 		err := u.put(ctx, seq, func(all media.Tracks, d Declared) media.Tracks {
 			if owed[seq] = 0; d.Short && !u.WhenWhole {
 				owed[seq] = all &^ FirstTracks
-				short.Store(true)
+				if short.Store(true); seq == 0 && time.Since(began) > shed.Step { // even its declaration was slow, and taps are waiting
+					owed[seq] = all &^ all.Base()
+				}
 			}
 			return all &^ owed[seq]
 		})
@@ -109,10 +117,16 @@ func (u uploader) send(ctx context.Context, seqs []int) error {
 		}
 		return err
 	})
-	for rung := media.Track(2); err == nil && rung.IsRung(); rung++ {
+	took := plan.SegmentTime
+	for rung := media.Track(1); err == nil && rung.IsRung(); rung++ {
 		for _, seq := range seqs {
 			if err == nil && owed[seq].Has(rung) {
+				if u.client.spares.isTired(u.origin.Name) {
+					sleep.For(ctx, min(restShare*took, callTime))
+				}
+				began := time.Now()
 				err = u.put(ctx, seq, func(media.Tracks, Declared) media.Tracks { return 1 << rung })
+				took = time.Since(began)
 			}
 		}
 	}
@@ -120,10 +134,11 @@ func (u uploader) send(ctx context.Context, seqs []int) error {
 }
 
 // each calls f for some seqs in turn. If fans may be watching, a slow disk's answer holds up the next for only a slot, and a short
-// origin's for a slot less than a seq plays.
+// origin's for a slot less than a seq plays. From the second on, one that is short and slow gets no more than that, since the cameras need it too.
 func (u uploader) each(ctx context.Context, seqs []int, short *atomic.Bool, f func(context.Context, int) error) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, seq := range seqs {
+		began := time.Now()
 		answered, answer := context.WithCancel(ctx)
 		calls.Go(func() error {
 			err := f(ctx, seq)
@@ -135,7 +150,9 @@ func (u uploader) each(ctx context.Context, seqs []int, short *atomic.Bool, f fu
 		if u.WhenWhole {
 			<-answered.Done()
 		} else if sleep.For(answered, plan.Slot) && short.Load() {
-			sleep.For(answered, plan.SegmentTime-2*plan.Slot)
+			if sleep.For(answered, plan.SegmentTime-2*plan.Slot); seq > 0 {
+				sleep.For(ctx, time.Until(began.Add(plan.SegmentTime-plan.Slot)))
+			}
 		}
 		if answer(); ctx.Err() != nil {
 			return cmp.Or(calls.Wait(), ctx.Err())

@@ -64,12 +64,14 @@ func (q *Queue) Prompt(now time.Time) bool {
 // With is the rungs that go in the base's call for some footage, which has the parts from first to end. Name them when it is posted.
 // The call must then go from an earlier part if one of them is a call behind, or that rung would need calls of its own for good.
 func (q *Queue) With(now time.Time, f Footage, first, end int) (rungs media.Tracks, from int) {
-	if from = first; !q.Gathers(now) {
+	if from = first; !q.gathers {
 		return 0, first
 	}
 	s := q.seqOf(f)
-	for rung := plan.Rung(1); rung <= min(s.top, q.top, q.open(now)); rung++ {
-		if sent := s.sent[rung]; sent <= first && first-sent <= end-first && len(f.Rungs[rung]) == end {
+	for rung := plan.Rung(1); rung <= q.ladder.Top(); rung++ {
+		sent := s.sent[rung]
+		follows := rung <= min(s.top, q.top, q.open(now)) && sent <= first && first-sent <= end-first
+		if (follows || q.plays(s, rung) && sent < end) && len(f.Rungs[rung]) == end {
 			rungs, from = rungs|1<<rung, min(from, sent)
 		}
 	}

@@ -1,6 +1,6 @@
 // Package shed decides which of a camera's higher rungs an encoder sends to one origin, and when. It does no I/O.
 //
-// The invariant is that nothing is sent which keeps the base late. The base (package media) goes by itself, as soon as it is filmed, and
+// The invariant is that nothing is begun which keeps the base late. The base (package media) goes by itself, as soon as it is filmed, and
 // the time that the origin takes to answer it is the one signal. That delay rises whether the encoder's uplink, the origin's port or the
 // origin's processor is short, and all encoders of an origin see the same rise. So it works as a price, and they need not know of each other.
 //
@@ -20,8 +20,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// liveSeqs is how many of the newest seqs fans may be playing.
-const liveSeqs = 2
+const (
+	// liveSeqs is how many of the newest seqs fans may be playing.
+	liveSeqs = 2
+	// commonRung is the highest that most of a full hall plays. With the standard ladder, those up to it are a sixth of the bytes.
+	commonRung = 2
+)
 
 // Footage is the higher rungs of one seq, as far as each has been filmed.
 type Footage struct {
@@ -142,6 +146,14 @@ func (q *Queue) review(now time.Time) {
 }
 
 func (q *Queue) live() []*seq { return q.seqs[max(0, len(q.seqs)-liveSeqs):] }
+
+// plays tells whether many fans may be playing a segment, of which no other origin has more. They cannot leave it, so the rest of it goes
+// with the base, however late that is.
+func (q *Queue) plays(s *seq, rung plan.Rung) bool {
+	further := func(o *seq) bool { return o.ID == s.ID && o.Seq == s.Seq && o.sent[rung] > s.sent[rung] }
+	return rung <= min(commonRung, s.top) && s.sent[rung] > 0 && q.watched.Has(media.Track(rung)) &&
+		!slices.ContainsFunc(q.all, func(other *Queue) bool { return slices.ContainsFunc(other.live(), further) })
+}
 
 // nextLive is the lowest live rung, up to one, that owes a part, and its oldest seq that does.
 func (q *Queue) nextLive(top plan.Rung) (*seq, plan.Rung) {
