@@ -242,9 +242,6 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	if d.Kind == media.Replay && some&^ingest.FirstTracks != 0 {
 		defer o.yield(r.Context(), time.Now())
 	}
-	if d.Kind == media.Live && some&media.AllRungs >= 1<<heavyRung && !some.Has(0) {
-		defer o.inTurn(r.Context())()
-	}
 	var sizes []int
 	first, err := strconv.Atoi(query.Get("part"))
 	err = errors.Join(err, json.Unmarshal([]byte("["+query.Get("sizes")+"]"), &sizes))

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +55,6 @@ type origin struct {
 	replays   *replaystore.Store
 	reads     singleflight.Group // so that one of the many who ask for a segment on the disk reads it
 	readers   chan struct{}      // holds a token for each read under way
-	heavy     chan struct{}      // likewise for each call of inTurn
 	partials  partials
 	server    relay.Server
 	contacts  contacts
@@ -83,7 +81,6 @@ func Run(ctx context.Context, n *node.Node) error {
 
 func run(ctx context.Context, n *node.Node, lag lag, disk replaystore.Disk) error {
 	o := &origin{node: n, lag: lag, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), readers: make(chan struct{}, maxReads)}
-	o.heavy = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	o.challenges, o.inquiries, o.books = newChallengeQueue(), newChallengeQueue(), openBooks(n.DataDir)
 	config := catalog.Config{
 		Name: n.Name, Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,

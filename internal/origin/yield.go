@@ -57,20 +57,3 @@ func (o *origin) asWitness(h http.Handler) http.Handler {
 		h.ServeHTTP(w, r)
 	})
 }
-
-// Rungs from heavyRung up have most of a ladder's bytes. A call for them waits for up to mostTurn, which is half of an encoder's patience.
-const heavyRung, mostTurn = 3, 4 * time.Second
-
-// inTurn has a strained origin read few such calls at once. When a shortage begins, every camera has one under way, and together they would
-// hold up the base for seconds.
-func (o *origin) inTurn(ctx context.Context) (done func()) {
-	if o.lag.Strained() {
-		select {
-		case o.heavy <- struct{}{}:
-			return func() { <-o.heavy }
-		case <-time.After(mostTurn):
-		case <-ctx.Done():
-		}
-	}
-	return func() {}
-}
