@@ -155,6 +155,11 @@ func (a *Admission) SentElsewhere(now time.Duration) bool {
 	return a.Guest() && a.placement != nil && now < a.placement.Born+plan.GrantLife
 }
 
+// Intrudes tells whether that edge is heard too, and is not handing the link over.
+func (a *Admission) Intrudes(now time.Duration) bool {
+	return a.SentElsewhere(now) && !a.placement.Moving && a.HearsEveryEdge(now)
+}
+
 // Retired tells whether the edge is a guest, and the last slot in which it had grants is over.
 func (a *Admission) Retired(now time.Duration) bool {
 	return a.Guest() && now > a.sentUntil+plan.GrantLife+plan.Slot

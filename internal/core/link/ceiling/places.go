@@ -38,10 +38,11 @@ func (c *Controller) reviewRadio(now time.Duration, viewers int) {
 	switch c.crowd.roamersAir, c.crowd.intrudesOn = air, 0; {
 	case c.estimator.Deserted(now): // they have gone to either side
 		c.crowd.intrudesOn = 2
-	case c.scheduler.Admission.Guest() && 2*roamers > viewers: // they have yet to follow their roam to its sender
+	case c.scheduler.Admission.Intrudes(now), c.scheduler.Admission.Guest() && 2*roamers > viewers: // they have yet to follow their roam to its sender
 		c.crowd.intrudesOn = 1
 	}
-	c.scheduler.ReviewTurns(now, c.slack, roamers, c.crowd.intrudesOn > 0)
+	c.estimator.Radio.Intrude(c.crowd.intrudesOn > 0)
+	c.scheduler.ReviewTurns(now, c.slack, roamers)
 }
 
 // listPlaces returns what those that are served take together.

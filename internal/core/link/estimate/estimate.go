@@ -57,6 +57,7 @@ type Radio interface {
 	Queue() time.Duration
 	Open() bool
 	Press(need float64)
+	Intrude(does bool)
 }
 
 // Estimator is one link's. It is not safe for concurrent use.

@@ -32,8 +32,7 @@ const (
 )
 
 // ReviewTurns sizes a radio's queue, and finds whether settled fans are running dry. Paths with less than the link's slack say nothing of the rest.
-// A link that intrudes on another sender's radio keeps its queue short.
-func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int, intrudes bool) {
+func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int) {
 	starved, others := proto.MostBuffer, proto.MostBuffer
 	s.dry = false
 	for p := range s.queue.paths {
@@ -51,9 +50,6 @@ func (s *Scheduler) ReviewTurns(now, slack time.Duration, roamers int, intrudes 
 	}
 	behind := min(others, s.keeping(GatheredLack)) - starved
 	narrowing := min(max(float64(behind)/float64(narrowedBehind), 0), 1)
-	if intrudes {
-		narrowing = 1
-	}
 	lack := s.Lacking(others) - borrowLack
 	if roamers >= crowd && s.Estimator.Air-s.Estimator.Radio.Usual() > crowdAir {
 		lack += crowdLack
