@@ -17,6 +17,9 @@ const AllAir Air = 1_000_000
 // the radio, and so is found out sooner than one that is too low.
 const GuessSolo Kbps = 120_000
 
+// Roughness is by how much a radio's usual time, and a solo rate, may be underestimated.
+const Roughness = 1.08
+
 // AirOf is the time that a rate takes at a solo rate, rounded up.
 func AirOf(rate, solo Kbps) Air { return (AllAir*Air(rate) + Air(solo) - 1) / Air(max(solo, 1)) }
 

@@ -1,7 +1,6 @@
 package ceiling
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,17 +8,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// When a radio dies, its neighbours may have more fans than even the lowest rung has room for, seconds before a plan turns any away. Deadline order
-// would then stall them all alike. So the dearest are deferred, which leaves them only the time that nobody else wants. The invariant is:
-//
-//	A fan whose lowest rung takes no more than an equal share of the time does not wait for one whose lowest rung takes more.
-//
-// Promise 5 covers only the first kind. They wait for each other only if the radio cannot even borrow the time, and the unsettled first.
-// journal/faults-at-one-second.md has what each rule buys.
+// A radio may have more fans than even the lowest rung has room for: in a heavy scene, or when its neighbour has died. Deadline order would then
+// stall them all alike. So the link finds the equal share of the time, and fans whose lowest rung takes more give way (schedule/order.go).
+// Promise 5 covers only the others. Those wait for each other only if the radio cannot even borrow the time. The dearest are then
+// deferred, the unsettled first, which leaves them only the time that nobody else wants. journal/who-gives-way.md has what each rule buys.
 
 const (
-	// Nobody is deferred until the radio lacks deferringLack of the live delay. It then keeps back the time to make that up in a segment.
-	deferringLack = 0.5
+	// Promise 5 covers a fan whose share is so many times the lowest rung, or more in a heavy scene.
+	coverMargin = 1.1
 	// A link that intrudes cannot see the radio's crowd, and takes itself to be one of so many senders there.
 	intruders = 4
 )
@@ -63,36 +59,33 @@ func (c *Controller) listPlaces() (all plan.Air) {
 	return all
 }
 
-// deferral is for a radio whose fans have little in hand, and would run dry at a load of over most.
+// deferral is for a radio whose fans have some time in hand, and would run dry at a load of over most.
 func (c *Controller) deferral(now, inHand time.Duration, most plan.Air) (d schedule.Deferral) {
-	all, usual, weight := c.listPlaces(), c.estimator.Radio.Usual(), c.weight(now)
-	within := func(room plan.Air) plan.Air {
-		cost, _ := shed(c.crowd.places, all, room)
-		return cost
+	short := c.scheduler.Lacking(inHand) > schedule.DeferringLack
+	if !short && c.limit.deferred.Equal == 0 { // the slack leaves out the dear, so it cannot say when they are back on their feet
+		return d
 	}
-	most = min(most, plan.Air(float64(usual)/weight))
-	d = schedule.Deferral{Unsettled: within(most), Settled: within(most + c.crowd.roamersAir)} // what roamers took will be free again
-	fair := usual*20/21 + c.crowd.roamersAir                                                   // promise 5 wants a tenth to spare, and the usual time may be underrated by half of that
+	all, usual, weight := c.listPlaces(), c.estimator.Radio.Usual(), c.weight(now)
+	if short {
+		most = min(most, plan.Air(float64(usual)/weight))
+		d.Unsettled, _ = shed(c.crowd.places, all, most)
+		d.Settled, _ = shed(c.crowd.places, all, most+c.crowd.roamersAir) // what roamers took will be free again
+	}
+	fair := plan.Air(float64(usual)*plan.Roughness/max(coverMargin, weight)) + c.crowd.roamersAir
 	if places := c.crowd.places; c.crowd.intrudesOn > 0 {
-		usual = usual * c.crowd.intrudesOn / intruders
-		fair = usual
+		fair = usual * c.crowd.intrudesOn / intruders
 	} else if len(places) > 0 && places[len(places)-1].costs*plan.Air(len(places)) > fair { // none is covered, so there is nobody to give way to
 		return d
 	}
-	aim := time.Duration((1 - deferringLack) * float64(c.scheduler.LiveDelay))
-	refills := within(plan.Air(float64(min(c.estimator.Radio.Carries(), usual)) * (1 + float64(inHand-aim)/float64(plan.SegmentTime)) / weight))
-	if unfair := overEqualShare(c.crowd.places, fair); unfair > 0 && refills > 0 {
-		from := max(refills, unfair)
-		d = schedule.Deferral{Unsettled: min(cmp.Or(d.Unsettled, from), from), Settled: min(cmp.Or(d.Settled, from), from)}
-	}
+	d.Equal = equalShare(c.crowd.places, fair)
 	return d
 }
 
-// overEqualShare is the cost of the cheapest place that an equal share of some room does not pay for, or 0 if there is room for all.
-func overEqualShare(places []step, room plan.Air) plan.Air {
+// equalShare is what each may take of some room, with what those who need less leave of theirs. It is 0 if there is room for all.
+func equalShare(places []step, room plan.Air) plan.Air {
 	for i, place := range slices.Backward(places) {
 		if place.costs*plan.Air(i+1) > room {
-			return place.costs
+			return max(1, room/plan.Air(i+1))
 		}
 		room -= place.costs
 	}

@@ -101,7 +101,7 @@ func (c *Controller) radioLimit(now, slack time.Duration) limit {
 	}
 	room := min(plan.Air(usable*float64(c.estimator.BookableAir())), leaving(time.Duration(aimInHand*float64(delay)), aimWithin))
 	found, load := limit{ceiling: proto.NoCeiling}, r.load
-	if c.scheduler.Lacking(inHand) > deferringLack && (c.scheduler.Ledger.Fresh(now) || c.crowd.intrudesOn > 0) { // with no plan, places go by seniority
+	if c.scheduler.Ledger.Fresh(now) || c.crowd.intrudesOn > 0 { // with no plan, places go by seniority
 		found.deferred = c.deferral(now, inHand, borrowing(leaving(0, plan.SegmentTime)))
 	}
 	if load*3/2 <= room {

@@ -25,13 +25,23 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 			return p
 		}
 	}
-	var newcomer *Path
+	var newcomer, dear *Path
 	for p := range s.queue.paths {
 		switch v := p.Viewer; {
 		case newcomer != nil && p.next.due > now+proto.RepairTime:
 			return newcomer
 		case !p.Rate.HasRoom(), newcomer != nil && !v.Seat.Granted(now):
+		case s.isDear(v) && v.account.within(now, p.next.urgent(now)):
+			if p.next.due > now+s.keeping(DeferringLack) {
+				return cmp.Or(newcomer, dear, p)
+			}
+			if dear == nil || v.LowestAir < dear.Viewer.LowestAir {
+				dear = p
+			}
 		case s.Entitled(now, v, p.next.urgent(now)):
+			if dear != nil && p.next.due > now+s.givesWayWithin(dear.Viewer) {
+				return cmp.Or(newcomer, dear)
+			}
 			if !v.Seat.Newcomer(now) || now < p.next.due+yieldAfter || !s.Ledger.Fresh(now) {
 				return s.aheadOf(now, p)
 			}
@@ -40,7 +50,27 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 			beyond = p
 		}
 	}
-	return cmp.Or(newcomer, beyond)
+	return cmp.Or(newcomer, dear, beyond)
+}
+
+// On a radio that cannot carry everybody, a viewer is dear if its lowest rung takes more than an equal share of the time. The invariant is:
+//
+//	No fan runs dry while one who is dear is served, and of those who are dear and short of video the cheapest is served first.
+//
+// So as many play as can, and they are the next that promise 5 will cover. The share is an estimate. One who is barely over it may be
+// covered already, and must not wait just so that others can refill their buffers.
+
+// DeferringLack is how much of the live delay a radio's fans must lack before any gives way to another.
+const DeferringLack = 0.5
+
+func (s *Scheduler) isDear(v *Viewer) bool {
+	return s.Deferral.Equal > 0 && v.LowestAir > s.Deferral.Equal
+}
+
+// givesWayWithin is the time in hand under which others go before a dear viewer. It grows with its excess, up to twice the share.
+func (s *Scheduler) givesWayWithin(v *Viewer) time.Duration {
+	most, excess := s.keeping(DeferringLack), float64(v.LowestAir-s.Deferral.Equal)/float64(s.Deferral.Equal)
+	return min(most, s.Estimator.Wait()+time.Duration(excess*float64(most)))
 }
 
 // Entitled tells whether a viewer's next piece goes by its deadline, and not only in idle capacity.
@@ -49,7 +79,7 @@ func (s *Scheduler) Entitled(now time.Duration, v *Viewer, urgent bool) bool {
 	if v.Settled(now) {
 		from = s.Deferral.Settled
 	}
-	return v.account.within(now, urgent) && (from == 0 || v.LowestAir < from)
+	return v.account.within(now, urgent) && (from == 0 || v.LowestAir < from) && !s.isDear(v)
 }
 
 // seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil.

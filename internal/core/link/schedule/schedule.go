@@ -59,8 +59,13 @@ type Config struct {
 	Deferral  Deferral
 }
 
-// Deferral has the LowestAir from which a viewer gets only the time that the others leave. Each is 0 if none is to.
-type Deferral struct{ Settled, Unsettled plan.Air }
+// Deferral says who gives way on a radio, by their LowestAir. Each field is 0 if nobody is to.
+type Deferral struct {
+	// Equal is an equal share of the time. A viewer that needs more is dear (order.go).
+	Equal plan.Air
+	// From Settled or Unsettled on, any other gets only the time that nobody else wants.
+	Settled, Unsettled plan.Air
+}
 
 // Scheduler is one link's. It is not safe for concurrent use.
 type Scheduler struct {

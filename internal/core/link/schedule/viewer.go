@@ -23,7 +23,7 @@ const (
 // Viewer has one ticket's limits, over all its paths. Use NewViewer.
 type Viewer struct {
 	Seat admission.Seat
-	// LowestAir is what its lowest rung takes of a radio, as of the last time that the radio ran dry. The caller keeps it.
+	// LowestAir is what its lowest rung takes of a radio, as of the last time that the radio was short. The caller keeps it.
 	LowestAir plan.Air
 
 	settledAt          time.Duration
