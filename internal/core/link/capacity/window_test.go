@@ -100,3 +100,12 @@ func TestARunOfOtherTrafficIsNotTakenForTheUsual(t *testing.T) {
 		t.Errorf("it usually has %d", p.Usual())
 	}
 }
+
+// The round trip has been measured behind another sender's queue, and the link gets a tenth of the time.
+func TestAnIntruderHasOneQueueOnItsWay(t *testing.T) {
+	p := pipe{Window: New(0, declared), roundTrip: 120 * ms}
+	p.Intrude(true)
+	if used, longest := p.run(2*time.Second, 100_000); used == 0 || longest > params.queue+ms {
+		t.Errorf("it uses %d, and queues %v", used, longest)
+	}
+}
