@@ -274,3 +274,25 @@ func TestAPhoneThatTapsWaitsBehindAFanWhoIsRunningDry(t *testing.T) {
 		}
 	}
 }
+
+// The radio is as short. All ten are playing when they connect, and the last has no grant here yet.
+func TestARoamerFromAnotherEdgeHasNoFloorUntilItHasSettled(t *testing.T) {
+	t.Parallel()
+	b := radioBench(t)
+	b.govern(9, 3)
+	b.wait(time.Second)
+	var ears []*ear
+	for id := range plan.ViewerID(10) {
+		ears = append(ears, b.open(id))
+		ears[id].path.TellSolo(20_000)
+		ears[id].subscribe()
+		ears[id].report(plan.Playing)
+	}
+	b.govern(10, 3)
+	if b.wait(2 * time.Second); ears[9].status().Ceiling >= proto.CeilingAt(2) || ears[8].status().Ceiling != proto.CeilingAt(2) {
+		t.Errorf("its ceiling is %v, and its neighbour's %v", ears[9].status().Ceiling, ears[8].status().Ceiling)
+	}
+	if b.wait(4 * time.Second); ears[9].status().Ceiling != proto.CeilingAt(2) {
+		t.Errorf("once it has settled, its ceiling is %v", ears[9].status().Ceiling)
+	}
+}

@@ -69,10 +69,13 @@ const (
 	tapSettles, roamSettles = 8 * time.Second, 5 * time.Second
 )
 
-// noteRoamer finds one that has come from another edge: it is playing by its first report.
+// noteRoamer finds one that has come from another edge: it is playing by its first report. It is unsettled like any other, less the time of its
+// dial, unless it has a grant here. Then it is the link that has moved.
 func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
 	if v.reportedAt < v.Seat.CameAt && r.Phase == plan.Playing && l.ledger.Fresh(now) {
-		v.roamerUntil = now + roamerLife
+		if v.roamerUntil = now + roamerLife; !v.Seat.Granted(now) {
+			v.Unsettle(now + roamSettles - plan.Slot)
+		}
 	}
 }
 
