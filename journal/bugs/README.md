@@ -741,3 +741,4 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [N-link-30](n-link-30-two-full-links.md) | Watchers of two full links keep stuttering after a rush or an edge's death | **Open** |
 | [N-shards-1](n-shards-1-slow-wire.md) | Several senders are slow to see that their wire has slowed | **Open** |
 | [N-desk-20](n-desk-20-actions-with-no-origin.md) | Actions were not logged while both origins were away | Mended |
+| [A missed approval](a-missed-approval.md) | An origin that had missed an approval ended the replay's viewings | Mended |

@@ -161,7 +161,7 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 	switch {
 	case !s.link:
 		s.Describe(t.Description, saved)
-	case c.mayBeWithdrawn(t):
+	case c.mayBeWithdrawn(t), c.unapproved(t) && !c.barred(t):
 	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
 		s.Describe(c.forLinks(t), saved)
 	}
@@ -175,8 +175,11 @@ func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	}
 }
 
-// hidden tells whether a take is kept here, and links are told that it has expired.
-func (c *Catalog) hidden(t *take) bool { return c.held(t) || c.blackedOut(t) || c.unapproved(t) }
+// hidden tells whether a take is kept here, and not offered to links.
+func (c *Catalog) hidden(t *take) bool { return c.barred(t) || c.unapproved(t) }
+
+// barred tells whether links are also told that it has expired, which outranks any earlier word of another origin.
+func (c *Catalog) barred(t *take) bool { return c.held(t) || c.blackedOut(t) }
 
 // forLinks is a take's description as links are told it.
 func (c *Catalog) forLinks(t *take) media.Description {

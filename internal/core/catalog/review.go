@@ -2,8 +2,8 @@ package catalog
 
 import "github.com/kestrel-fabric/kestrel/internal/core/media"
 
-// A replay may be made to await approval. It is saved and copied as any other, but edges are told that it has expired. Its angles are made
-// so too, since they are declared before it, and then go by their lead.
+// A replay may be made to await approval. It is saved and copied as any other, but edges are told nothing of it, since another origin may have
+// the approval. Its angles are made so too, since they are declared before it, and then go by their lead.
 
 func (c *Catalog) unapproved(t *take) bool {
 	if !isKept(t) || t.Review != media.Unapproved {

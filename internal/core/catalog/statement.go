@@ -141,7 +141,7 @@ func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 // Expired lists, for an attestation, those of some replays that have expired here. One that is not known may be held by a peer.
 func (c *Catalog) Expired(replays []media.ID) (all []media.Filming) {
 	for _, id := range replays {
-		if t := c.find(id); t != nil && (t.Removal == media.Expired || c.hidden(t)) {
+		if t := c.find(id); t != nil && (t.Removal == media.Expired || c.barred(t)) {
 			all = append(all, media.ExpiredLine(t.ID()))
 		}
 	}

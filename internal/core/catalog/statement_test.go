@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -250,5 +251,22 @@ func TestAnOriginThatIsShownAnExpiryOfAReplayThatItHoldsOutdoesIt(t *testing.T) 
 	c.Shown(now, expiry)
 	if c.Tick(now.Add(100*time.Millisecond), c.config.Limits); !link[1].Outdates(expiry) {
 		t.Errorf("it expired at %d, and is held as of %d", expiry.AsOf, link[1].AsOf)
+	}
+}
+
+// The other origin has the approval, and fans are watching. Any word that the replay has expired would end their viewings.
+func TestAnOriginThatHasMissedAnApprovalSaysNothingOfTheReplay(t *testing.T) {
+	c, link := heardByALink()
+	d := media.Description{Feed: "foul", Take: 2, Kind: media.Replay, Length: 1, Review: media.Unapproved}
+	if err := errors.Join(c.Declare(now, d), c.Publish(now, onlySeq(d.ID()))); err != nil {
+		t.Fatal(err)
+	}
+	c.Tick(now.Add(time.Minute), c.config.Limits)
+	again := stating{}
+	if c.Subscribe(&again, true); link[2] != nil || again[2] != nil || c.Expired([]media.ID{d.ID()}) != nil {
+		t.Errorf("links are told %+v and %+v, and it attests %v", link[2], again[2], c.Expired([]media.ID{d.ID()}))
+	}
+	if _, err := c.Approve(d.ID()); err != nil || link[2] == nil || link[2].Removal != media.Kept {
+		t.Errorf("once it is approved, links are told %+v: %v", link[2], err)
 	}
 }
