@@ -91,6 +91,8 @@ type caller struct {
 	ticketed int           // its connections among the holders
 	// Each is held while one of its connections waits for the budget that all pages share, or all pictures.
 	pageTurn, pictureTurn *turn
+	// pagesPaidAt is when what its pages have taken from video is paid off, in Unix nanoseconds.
+	pagesPaidAt atomic.Int64
 }
 
 type holder struct {
@@ -161,7 +163,7 @@ func (a *admission) sweep() {
 	maps.DeleteFunc(a.playlists, unused)
 	maps.DeleteFunc(a.sides, unused)
 	for address, c := range a.callers {
-		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) && full(c.tickets) {
+		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) && full(c.tickets) && c.pagesPaidAt.Load() <= a.swept.UnixNano() {
 			delete(a.callers, address)
 		}
 	}

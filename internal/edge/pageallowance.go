@@ -9,11 +9,15 @@ import (
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
 	// pagesPercent is the part of the wire that pages get however full it is, after a burst of a few.
 	pagesPercent, pagesBurstBytes = 5, 512 << 10
+	// One address may take its pages from video for crowdTime of the wire, which is more than a page for every viewer that the link has room for. After
+	// that it has a tenth of the floor, or two pages a second if that is more.
+	crowdTime, lastingShare = time.Second, 10
 	// filledPercent is how far pages fill a wire. The rest drains the queue that forms before they give way to video.
 	filledPercent = 90
 	// useWindow is how soon they give way. It spans a few ticks, since one tick may write a whole burst.
@@ -31,10 +35,12 @@ const (
 //   - Only the first in line has been promised bytes, so the whole line slows as soon as video needs the wire.
 //   - An address has one place in the line, however many connections it has. Alone it gets all of the allowance, and
 //     beside others an equal share.
+//   - What an address takes from video is bounded over time, since a crowd behind a router gets its pages and stops, and a scraper does not.
 type pageAllowance struct {
 	bytes, writes *rate.Limiter
 	line          *turn
 	atFloor       atomic.Bool
+	wire          atomic.Int64 // in kbit/s
 
 	// By observedAt, the link had written so many bytes. Only observe has these.
 	observedAt   time.Duration
@@ -63,13 +69,17 @@ func (a *pageAllowance) observe(now time.Duration, use core.Use) {
 func (a *pageAllowance) set(wire, used plan.Kbps) {
 	floor, idle := partOf(wire, pagesPercent), partOf(wire, filledPercent)-rate.Limit(used.Bytes(time.Second))
 	a.atFloor.Store(idle < floor)
+	a.wire.Store(int64(wire))
 	a.bytes.SetLimit(max(floor, idle))
 }
 
-// await waits until a write of some cost may go to the address that has the given turn. It fails if ctx ends before the write
+// await waits until a write of some cost may go to a caller. It fails if ctx ends before the write
 // is first in line. fromVideo tells that the wire had no room for it, so the link's pace must allow for it.
-func (a *pageAllowance) await(ctx context.Context, address *turn, cost int) (fromVideo bool, err error) {
-	err = address.take(ctx, func() error {
+func (a *pageAllowance) await(ctx context.Context, c *caller, cost int) (fromVideo bool, err error) {
+	err = c.pageTurn.take(ctx, func() error {
+		if a.atFloor.Load() && !sleep.For(ctx, a.charge(c, cost)) {
+			return ctx.Err()
+		}
 		return a.line.take(ctx, func() error {
 			now := time.Now()
 			time.Sleep(max(a.bytes.ReserveN(now, cost).DelayFrom(now), a.writes.ReserveN(now, 1).DelayFrom(now)))
@@ -77,6 +87,16 @@ func (a *pageAllowance) await(ctx context.Context, address *turn, cost int) (fro
 		})
 	})
 	return a.atFloor.Load(), err
+}
+
+// charge counts a write as taken from video, and tells how long it must wait for that. It needs the caller's turn.
+func (a *pageAllowance) charge(c *caller, cost int) time.Duration {
+	wire, now := plan.Kbps(a.wire.Load()), time.Now().UnixNano()
+	lasting := float64(max(partOf(wire, pagesPercent)/lastingShare, commonBytesPerSecond))
+	timeOf := func(bytes int) int64 { return int64(float64(bytes) / lasting * float64(time.Second)) }
+	paidAt := max(c.pagesPaidAt.Load(), now)
+	c.pagesPaidAt.Store(paidAt + timeOf(cost))
+	return time.Duration(paidAt - now - timeOf(wire.Bytes(crowdTime)))
 }
 
 // hasRoom tells whether an address may have one more waiter, if all that have some share so many places equally.

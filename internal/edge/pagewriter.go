@@ -114,7 +114,7 @@ func (w *pageWriter) pay(ctx context.Context, bytes int) error {
 	if w.urgent && admission.allowNow(caller, bytes) {
 		return nil
 	}
-	fromVideo, err := w.allowance.await(ctx, caller.pageTurn, pathrate.Cost(bytes))
+	fromVideo, err := w.allowance.await(ctx, caller, pathrate.Cost(bytes))
 	if err == nil && fromVideo {
 		admission.unpaced.Add(int64(pathrate.Cost(bytes)))
 	}

@@ -146,6 +146,31 @@ func TestARushOnAFullWireGetsTheFloorAndTheRestIsRefusedCleanly(t *testing.T) {
 	})
 }
 
+func TestAScraperSoonCostsAFullWireLittleAndAFanGetsThePage(t *testing.T) {
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRush(t, n, 100)
+		var scrapers sync.WaitGroup
+		for until, i := time.Now().Add(time.Minute), 0; i < 50; i++ {
+			scrapers.Go(func() {
+				for ; time.Now().Before(until); time.Sleep(10 * time.Millisecond) {
+					r.visit(strangerAddress)
+				}
+			})
+		}
+		time.Sleep(30 * time.Second)
+		before := r.sentBytes.Load()
+		time.Sleep(20 * time.Second)
+		if sent := plan.RateOf(int(r.sentBytes.Load()-before), 20*time.Second); sent > rushWire/100 {
+			t.Errorf("one address still takes %d kbit/s of a full wire", sent)
+		}
+		if began := time.Now(); r.visit(fanAddress).Code != http.StatusOK || time.Since(began) > 100*time.Millisecond {
+			t.Errorf("a fan's page was refused, or took %v", time.Since(began))
+		}
+		scrapers.Wait()
+	})
+}
+
 func TestPagesGiveWayAsSoonAsVideoNeedsTheWire(t *testing.T) {
 	eachCrowd(t, 75, func(t *testing.T, r *rush, next func(netip.Addr) netip.Addr) {
 		time.AfterFunc(4*time.Second, func() { // by when a long line has formed
