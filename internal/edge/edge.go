@@ -132,7 +132,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { e.locations.Run(running); return nil })
 	group.Go(func() error { e.tellHeard(running); return nil })
 	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearClaims); return nil })
-	go paceCollector(running, e.thrifty)
+	go paceCollector(running, e.phones, e.thrifty)
 	select {
 	case <-running.Done():
 	case <-ctx.Done():
@@ -217,7 +217,15 @@ func (e *edge) paths() (count int) {
 	return count
 }
 
-// thrifty tells whether any worker was short of processor time at its last tick, and takes no lock.
+// phones counts their paths as of the last ticks, and takes no worker's lock.
+func (e *edge) phones() (count int) {
+	for _, w := range e.workers {
+		count += int(w.watched.Load())
+	}
+	return count
+}
+
+// thrifty tells likewise whether any worker is short of processor time.
 func (e *edge) thrifty() bool {
 	return slices.ContainsFunc(e.workers, func(w *worker) bool { return w.thrifty.Load() })
 }

@@ -21,15 +21,14 @@ const (
 	rateMemory, garbageTime     = 10 * time.Second, 4 * time.Second
 )
 
-// What a collection does cost is to scan the state of paths, and of callers that have no ticket. On one core that holds up ticks, and a full wire
-// never makes up for the time. So an edge may have garbagePerScanned more for each byte of it, and collects no more often for having thousands.
-const garbagePerScanned = 3
+// What a collection does cost is to scan the paths' state. So an edge may have garbagePerPath more for each, and collects no more often for having thousands.
+const garbagePerPath = 12 << 10
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
-func paceCollector(ctx context.Context, thrifty func() bool) {
+func paceCollector(ctx context.Context, paths func() int, thrifty func() bool) {
 	const every = plan.Slot / 5
-	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	for percent, allocated, rate, lastLive, scanned := 0, 0, 0, uint64(0), 0; ; {
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	for percent, allocated, rate := 0, 0, 0; ; {
 		runtimemetrics.Read(heap)
 		live, before := max(int(heap[0].Value.Uint64()), roomyBytes/8), allocated
 		allocated = int(heap[1].Value.Uint64())
@@ -38,10 +37,7 @@ func paceCollector(ctx context.Context, thrifty func() bool) {
 		if thrifty() { // memory is then cheaper than time
 			garbage = mostGarbageBytes
 		}
-		if marked := heap[0].Value.Uint64(); marked != lastLive { // later it counts garbage too, and would put the next collection off for ever
-			lastLive, scanned = marked, min(int(heap[2].Value.Uint64()), live)
-		}
-		garbage = max(garbage, 0) + garbagePerScanned*scanned
+		garbage = max(garbage, 0) + garbagePerPath*paths()
 		if next := max(leastGrowthPercent, 100*max(roomyBytes-live, garbage)/live); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)

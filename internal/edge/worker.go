@@ -39,6 +39,7 @@ type worker struct {
 	// resting says that it has no links, and ticks only as slots end. The first worker never rests, since its lateness is that of the edge.
 	resting atomic.Bool
 	took    atomic.Int64 // the time of its ticks since the links were last dealt
+	watched atomic.Int64 // how many phones it has
 	thrifty atomic.Bool
 
 	mu       sync.Mutex // guards the rest, and every conn of its links
@@ -158,6 +159,7 @@ func (w *worker) run(ctx context.Context) {
 			for _, event := range w.inbox.take() {
 				event(w.now())
 			}
+			w.watched.Store(int64(len(w.phones)))
 			turned, stopping := began/plan.Slot > slot, ctx.Err() != nil
 			if slot, over = began/plan.Slot, turned && stopping; turned || stopping {
 				w.endPaths(stopping)
