@@ -742,3 +742,4 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [N-shards-1](n-shards-1-slow-wire.md) | Several senders are slow to see that their wire has slowed | **Open** |
 | [N-desk-20](n-desk-20-actions-with-no-origin.md) | Actions were not logged while both origins were away | Mended |
 | [A missed approval](a-missed-approval.md) | An origin that had missed an approval ended the replay's viewings | Mended |
+| [N-hostile-1](n-hostile-1-scraper.md) | One scraper took 5% of a full link | Mended |
