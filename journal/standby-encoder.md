@@ -22,7 +22,7 @@ Real processes, Chromium on the fan's page, a delay of 2.5 s, two rungs passed t
 | 0.7 s, at a delay of 1 s | None | Whole | 1.1 s |
 | 1.3 s, at a delay of 1 s | None | Whole | 1.8 s |
 
-A fan goes on at a key frame of the new take, so up to a segment may be shown twice or skipped.
+A fan goes on at a key frame of the new take, so up to a segment may be shown twice or skipped. A later check saw [up to 4 s](bugs/n-phone-100-standby-repeats.md).
 
 ## Found by reasoning
 

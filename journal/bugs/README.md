@@ -14,6 +14,9 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | F-B | [`TestWeakPhonesKeepTheirShareOfASlowWire`](../../lab/sim/service/bug_open_test.go) |
 | F-C | [`TestPhonesThatNeedAllTheirWeakPathsStayFair`](../../lab/sim/service/bug_open_test.go) |
 | H19 | [`TestHlsJSPlaysThroughAHandoverWithLittleInHand`](../../lab/fans/steering_test.go) |
+| N-camera-8 | [`TestAPassedThroughPictureThatIsTheFirstInTwoPESIsWhole`](../../internal/camera/tracks/coded_test.go) |
+| N-camera-9 | [`TestPartsOfOneFrameShowNoneInTheNextSegment`](../../internal/camera/passthrough/passthrough_test.go) |
+| N-camera-10 | [`TestAACThatListsItsCentreKeepsItInMPEGTSByRTP`](../../internal/camera/sound_test.go) |
 | N-chance-1 | [`TestTheFirstTrialOfAWeakSpareDoesNotStallAFan`](../../lab/sim/service/bug_paths_test.go) |
 | N-chance-2 | [`TestFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`](../../lab/sim/service/bug_open_test.go) |
 | N-chance-3 | [`TestHostilePhonesAtGuestsDoNotMakeFansWait`](../../lab/sim/guest_test.go) |
@@ -45,6 +48,7 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | N-phone-34 | [`TestFansOnWeakPathsShedNoMoreThanTheyMust`](../../lab/sim/service/bug_open_test.go) |
 | N-phone-63 | [`TestAWeakSpareStallsNoFanOnAnyNetwork`](../../lab/sim/service/bug_paths_test.go) |
 | N-phone-73 | [`TestFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene`](../../lab/sim/service/bug_wild_test.go) |
+| N-phone-100 | [`TestAChangeOfEncoderShowsNothingTwice`](../../internal/core/phone/bug_standby_test.go) |
 | N-plan-2 | [`TestAPathThatHasHealedIsSoonUsedAgainUnderJitter`](../../lab/sim/service/bug_open_test.go) |
 | N-plan-10 | [`TestWeakPathsAreNotReadTooHighUnderLongJitter`](../../lab/sim/service/bug_open_test.go) |
 | N-plan-14 | [`TestFansAreFairTenSecondsAfterABlackout`](../../lab/sim/service/bug_paths_test.go) |
@@ -743,3 +747,4 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [N-desk-20](n-desk-20-actions-with-no-origin.md) | Actions were not logged while both origins were away | Mended |
 | [A missed approval](a-missed-approval.md) | An origin that had missed an approval ended the replay's viewings | Mended |
 | [N-hostile-1](n-hostile-1-scraper.md) | One scraper took 5% of a full link | Mended |
+| [N-phone-100](n-phone-100-standby-repeats.md) | A change of encoder shows footage again | **Open** |
