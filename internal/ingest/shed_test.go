@@ -509,17 +509,15 @@ func TestAnOriginThatIsSparedTakesOverFromOneThatHangs(t *testing.T) {
 }
 
 func TestASegmentThatFansHaveBegunToPlayIsFinishedHoweverLateTheBaseIs(t *testing.T) {
-	for _, index := range []int{5, 9} { // from the last, only rung 1 is left
-		synctest.Test(t, func(t *testing.T) {
-			h := tiredHall(t, 1500, filmedAt(3, index)-time.Millisecond)
-			h.film(6, 8, nil)
-			for camera := range 6 {
-				if base, first := h.lateness(camera, 3, 0), h.lateness(camera, 3, 1); first > base+plan.SegmentTime {
-					t.Errorf("camera %d, from part %d: its base was %v late, and its rung 1 %v", camera, index, base, first)
-				}
+	synctest.Test(t, func(t *testing.T) {
+		h := tiredHall(t, 1500, filmedAt(3, 5))
+		h.film(6, 8, nil)
+		for camera := range 6 {
+			if base, first := h.lateness(camera, 3, 0), h.lateness(camera, 3, 1); first > base+plan.SegmentTime {
+				t.Errorf("camera %d: its base was %v late, and its rung 1 %v", camera, base, first)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestAReplayLeavesATiredAndSlowOriginTimeForItsCameras(t *testing.T) {

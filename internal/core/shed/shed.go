@@ -147,10 +147,10 @@ func (q *Queue) review(now time.Time) {
 
 func (q *Queue) live() []*seq { return q.seqs[max(0, len(q.seqs)-liveSeqs):] }
 
-// plays tells whether many fans may be playing a segment, of which no other origin has much more. They cannot leave it, so the rest of it goes
+// plays tells whether many fans may be playing a segment, of which no other origin has more. They cannot leave it, so the rest of it goes
 // with the base, however late that is.
 func (q *Queue) plays(s *seq, rung plan.Rung) bool {
-	further := func(o *seq) bool { return o.ID == s.ID && o.Seq == s.Seq && o.sent[rung] > s.sent[rung]+1 }
+	further := func(o *seq) bool { return o.ID == s.ID && o.Seq == s.Seq && o.sent[rung] > s.sent[rung] }
 	return rung <= min(commonRung, s.top) && s.sent[rung] > 0 && q.watched.Has(media.Track(rung)) &&
 		!slices.ContainsFunc(q.all, func(other *Queue) bool { return slices.ContainsFunc(other.live(), further) })
 }
@@ -194,9 +194,6 @@ func (q *Queue) Next(now time.Time, flush bool) (_ Call, ok bool) {
 		open = q.ladder.Top()
 	} else if q.gathers && q.usual > mostTolerance/2 { // it has no time for calls other than the base's
 		open = 0
-	}
-	if s, rung := q.nextLive(commonRung); s != nil && q.gathers && s != q.seqs[len(q.seqs)-1] && q.plays(s, rung) { // no base is left to take it along
-		open = max(open, rung)
 	}
 	if s, rung := q.nextLive(q.ladder.Top()); s != nil {
 		top, most := min(s.top, open), q.mostBytes()
