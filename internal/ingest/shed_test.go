@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // The standard ladder at a tenth of its rates, so that the tests copy few bytes. It has 2,760 kbit/s in all.
@@ -541,6 +542,22 @@ func TestAReplayLeavesATiredAndSlowOriginTimeForItsCameras(t *testing.T) {
 		}
 		if begun[1] > time.Second || begun[3]-begun[2] < time.Second || begun[3]-begun[2] >= plan.SegmentTime || begun[6]-begun[5] < (restShare+1)*2*call {
 			t.Errorf("the four seqs, and then their other rungs, began at %v", begun)
+		}
+	})
+}
+
+// The calls that are under way when a shortage begins go first, and the origin has next to no time left to catch up with.
+func TestTheBaseIsOnTimeWhenOriginsSuddenlyHaveTimeForLittleElse(t *testing.T) {
+	if knownbug.MayFail(t, "N-origins-1", "late") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := tiredHall(t, 2200, filmedAt(3, 5)+time.Millisecond)
+		h.film(6, 8, nil)
+		for n := range 6 * 8 {
+			if late := h.lateness(n%6, n/6, 0); late > time.Second {
+				t.Errorf("camera %d: the base of seq %d was %v late", n%6, n/6, late)
+			}
 		}
 	})
 }

@@ -748,3 +748,4 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [A missed approval](a-missed-approval.md) | An origin that had missed an approval ended the replay's viewings | Mended |
 | [N-hostile-1](n-hostile-1-scraper.md) | One scraper took 5% of a full link | Mended |
 | [N-phone-100](n-phone-100-standby-repeats.md) | A change of encoder shows footage again | **Open** |
+| [N-origins-1](../fewer-calls.md#what-stands-in-the-way) | The lowest rung is seconds late when origins suddenly lose most of their processor time | **Open** |
