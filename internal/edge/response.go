@@ -38,6 +38,8 @@ type stockConn struct {
 	unfinished bool // a body has begun, and has not all been written
 	closed     bool
 	silent     bool // as the last download
+	// sound came with a part's first slice, and goes with its last. Shaka takes an answer's first time stamp for the picture's.
+	sound []proto.Side
 }
 
 func (c *stockConn) signal() {
@@ -54,8 +56,11 @@ func (c *stockConn) send(send core.Send) {
 	for _, m := range send.Messages {
 		sent := m.(*proto.Piece) // which is good only in this tick
 		piece := &proto.Piece{Slices: sent.Slices, Video: sent.Video}
-		if !c.silent {
-			piece.Sides = slices.Clone(sent.Sides)
+		if sent.Slices&1 != 0 && !c.silent {
+			c.sound = slices.Clone(sent.Sides)
+		}
+		if sent.Slices>>(media.SlicesPerPart-1) != 0 {
+			piece.Sides, c.sound = c.sound, nil
 		}
 		c.pieces, c.unfinished = append(c.pieces, piece), true
 		c.socket.promise(piece.MediaBytes())
@@ -125,12 +130,12 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		l.tellBitrate(w, rung) // which may have been lowered since the request
 		c.socket.cork()
 		for _, piece := range pieces {
-			for _, side := range piece.Sides { // the init segment has both tracks
-				_, _ = w.Write(side.Bytes)
-			}
 			if len(piece.Video) > 0 {
 				_, _ = w.Write(piece.Video) // a failure ends ctx
 				wrote = true
+			}
+			for _, side := range piece.Sides { // the init segment has both tracks
+				_, _ = w.Write(side.Bytes)
 			}
 			left -= piece.Slices.Len()
 			gap.Reset(longestGap)

@@ -2,6 +2,7 @@ package demo_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"hash"
 	"net/http"
@@ -181,6 +182,22 @@ func wantUnbroken(t *testing.T, decoded []*media.Header) {
 	}
 }
 
+// soundFirst puts a stock player's parts in the order in which origins write them down. Shaka needs each picture's chunk before its sound's.
+func soundFirst(parts []byte) (video []byte) {
+	var chunks [][]byte
+	for size := 0; len(parts) >= 8; parts = parts[size:] {
+		if size = min(max(int(binary.BigEndian.Uint32(parts)), 8), len(parts)); chunks == nil || string(parts[4:8]) == "moof" {
+			chunks = append(chunks, nil)
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], parts[:size]...)
+	}
+	for pair := range slices.Chunk(chunks, 2) {
+		slices.Reverse(pair)
+		video = append(video, slices.Concat(pair...)...)
+	}
+	return append(video, parts...)
+}
+
 // decodedSegments is decoded for a stock player, which sees no headers, and may take any parts of a segment. So the segments
 // that it has asked for are fetched whole, and each append must be a run of whole parts of one that an origin has written down.
 func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []media.Ref) {
@@ -200,7 +217,7 @@ func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []me
 		}
 		published := h.published(t)
 		find := func(prefix string) (media.Ref, bool) { // an origin writes down a segment's digest after each part
-			ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256([]byte(prefix)))]
+			ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256(soundFirst([]byte(prefix))))]
 			return ref, ok
 		}
 		refs = nil

@@ -1,5 +1,5 @@
 // Package hlsserver serves standard HLS to players that know nothing of Kestrel. A live feed's playlists are low-latency
-// ones (LL-HLS), and a player that does not know their tags plays whole segments. Each part has the first sound track's too, before the picture, unless
+// ones (LL-HLS), and a player that does not know their tags plays whole segments. Each part has the first sound track's too, after the picture, unless
 // there is a choice of sounds (sides.go).
 //
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
