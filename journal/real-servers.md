@@ -40,7 +40,7 @@ Each server had eight cores, a controller, an origin and an edge. One lost its p
 
 **A wrong guess.** The drill gave an edge its threads by its bytes, so a thinned hall's edges had one each. That looked like the whole cause, and was mended. The run after it was the worst.
 It played well until the power went. Then phones dialled again and again, the servers handled 45,000 to 65,000 packets a second and dropped some, and the crowd's machines were full. **It did not recover, even when the server was back.**
-So a storm of dials can feed itself where packets and cores are short. How much of that is the crowd, whose phones share cores, is not known. Nothing was tried against it. [The earlier storm](dial-storm.md) has what has been.
+So a storm of dials can feed itself where packets and cores are short. How much of that is the crowd, whose phones share cores, is not known. [It was later reproduced on one machine, and mended there](storm-that-feeds-itself.md).
 
 ## 3. The race meeting
 

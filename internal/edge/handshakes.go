@@ -24,7 +24,7 @@ const (
 //
 // Go runs goroutines in turn, and a storm brings thousands. If they began at any set rate, an edge with less time than that would have its plans,
 // its video and the ends of those same handshakes wait for seconds behind them. The controllers would take it for dead and move its links, which
-// brings more dials. So the invariants are (journal/dial-storm.md):
+// brings more dials. So the invariants are (journal/storm-that-feeds-itself.md):
 //
 //   - A key exchange begins only on a core that has no tick and no other, and after all else that was ready. A tick never waits for a core.
 //   - While callers wait, a worker leaves them as much time as its last tick took. So they get all that is spare, and no less than half.

@@ -11,7 +11,7 @@ import (
 //
 // The time that a dial has waited in an edge's queue shows that. A phone waits about as long again before it dials a standby or hangs up. That
 // at most doubles a fan's wait for a new connection, most silences end meanwhile, and a hall's dials slow down as its edges do
-// (journal/dial-storm.md).
+// (journal/storm-that-feeds-itself.md).
 
 // mostBackoff lets a phone try two edges in the time that it gives one.
 const mostBackoff = greetWithin / 2
