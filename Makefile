@@ -128,7 +128,7 @@ mobile: build ## Compile viewer/mobile for Android and iOS, test the client as 3
 	KESTREL_BIN=$(CURDIR)/bin/kestrel GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
 	cd lab/fans && go test -run TestTheJavaBinding -java $(CURDIR)/bin/mobile
 
-players: $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
+players: deps $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
 	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
 	@mkdir -p runs/players
 	cd lab/demo && go test -v -run 'TestPlayers$$|Test(WebKitGTK|VLC|Shaka)' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
