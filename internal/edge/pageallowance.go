@@ -77,7 +77,8 @@ func (a *pageAllowance) set(wire, used plan.Kbps) {
 // is first in line. fromVideo tells that the wire had no room for it, so the link's pace must allow for it.
 func (a *pageAllowance) await(ctx context.Context, c *caller, cost int) (fromVideo bool, err error) {
 	err = c.pageTurn.take(ctx, func() error {
-		if a.atFloor.Load() && !sleep.For(ctx, a.charge(c, cost)) {
+		if owed := c.pagesPaidAt.Load(); a.atFloor.Load() && !sleep.For(ctx, a.charge(c, cost)) {
+			c.pagesPaidAt.Store(owed) // it has taken nothing
 			return ctx.Err()
 		}
 		return a.line.take(ctx, func() error {
