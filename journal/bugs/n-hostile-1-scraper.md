@@ -24,12 +24,17 @@ One link of 300 Mbit/s had 150 seats for 60 s, with one hostile phone of each ki
 
 The host was overloaded, so go by the grants. They now return about 25 s into the attack. "After" had the collector's change too.
 
+A review found that the first version also charged for requests that timed out, so a crowd behind a router never got a page again (`TestAnAddressThatAsksForMoreThanItsShareStillGetsThatShare`).
+
 ## A wrong guess
 
 On three crowded cores the edges lost 4% of their time to late ticks, and collected garbage four times as often as with no attack. "edge: pace the collector by what it has to scan" cut 107 collections to 38.
 But an edge with a core of its own lost nothing by them, as the last two rows show, and that change cost 15 MB. It was reverted. The late ticks had a quarter of a core.
 
 ## What is left
+
+`make hostile` has not been seen to pass since. With 260 seats, and three cores for the whole hall, fans kept 93.7% on a machine that kept up. Their grants were as high as without the attack, but the links sent less than they had booked, and the fans asked for less.
+We take that for the late ticks above, which is not proved. On a busier host the same hall kept 86.5% before the mend and 87.3% after, and did not keep up. The hall of 3,150 seats was not run.
 
 Ten addresses that scrape together still take the whole floor.
 
