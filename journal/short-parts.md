@@ -73,7 +73,7 @@ A goal for 300 fans, on three cores that were full and shared with other work. S
 
 The last two showed no gain above the noise, and only the shorter rest stays. Commit 19473ef6 has them. A witness's calls [no longer rest](check-of-v0.6.0-camera.md#what-broke), and these waits were not measured again.
 
-**Both bars are still missed, and 50% is not shown to be better.** At 30% a call takes 2 to 3 ms of the 40 that an origin has each second, and no function has a tenth of that.
+**Both bars were still missed, and 50% was not shown to be better.** [Fewer calls](fewer-calls.md) went on from here. At 30% a call takes 2 to 3 ms of the 40 that an origin has each second, and no function has a tenth of that.
 At 50% the worst waits came late in the shortage, while a replay's higher rungs were uploaded, saved again and copied. Each rung rewrites its seq's whole file.
 
 ## An origin's memory
