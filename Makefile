@@ -131,7 +131,7 @@ mobile: build ## Compile viewer/mobile for Android and iOS, test the client as 3
 players: deps $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
 	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
 	@mkdir -p runs/players
-	cd lab/demo && go test -v -run 'TestPlayers$$|Test(WebKitGTK|VLC|Shaka)' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
+	cd lab/demo && go test -v -run 'TestPlayers|Test(WebKitGTK|VLC|Shaka)' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
 
 throughput: build ## Find the most that one edge serves on 1, 2, 4 and 8 cores, beside nginx; then time handshakes, pages and stock HLS
 	@tools/install nginx ffmpeg
