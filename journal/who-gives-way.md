@@ -51,6 +51,23 @@ The rules were chosen on these benches, which flatters them. The neighbours are 
 | The order and the window | 11 | 3 |
 | **And roamers from other edges are unsettled** | 1 | 0 |
 
+## New seeds
+
+| | v0.5.3 | Before | After |
+|---|---|---|---|
+| The 20 fullest radios of four halls: broken, and covered wait p99 | 1, 0.19 s | 1, 0.22 s | 0, **0.24 s** |
+| 40 neighbours of dead radios: broken, and steady waits | | 10, 52 | 0, 0 |
+| Their covered wait p99, and that of the struck | | 0.94, 1.61 s | 0.52, 1.56 s |
+| One `blind-wifi`: covered wait p99, struck, quality | | 0.115, 0.53 s, 0.916 | 0.119, **0.67 s**, 0.916 |
+| `any-wifi`: broken | | 13 of 120 | 7 of 93, on other seeds (93001 to 93093) |
+
+**`two-rooms` still breaks promise 5.** Whole evenings ran before the rule on roamers, on seeds that the benches were cut from. Seed 21 had 3 steady waits in place of 23, and seed 33 had 3. They were phones of 14 to 41 Mbit/s, and were not traced.
+Their covered waits were 0.42 and 0.53 s, and the struck waited 1.1 and 1.3 s. Seed 21 had 0.40 and 1.04 s before.
+On the bench, the two that are left are weak fans with no place, who are covered as soon as a crowd leaves. The locator tells of that 1 s later.
+
+One neighbour was drilled twice with each build, in turn, on six cores of a busy host. Its covered wait was 0.80 and 1.00 s before, and 0.36 and 0.37 s after, with no steady wait in any.
+**The last of those runs broke promise 5:** one radio's phones took the lowest rung for 4 s, long before any fault. That is how long a radio counts as deserted, but it was not traced. The whole hall was neither drilled nor simulated.
+
 ## What lost
 
 These were a few lines each, and were not committed.
@@ -77,3 +94,5 @@ Before these changes, 13 of 120 `any-wifi` evenings broke promise 5 (seeds 91001
 
 **The largest kind is not mended.** Holding the floor was the attempt. Nothing above was aimed at the others.
 On the 35 hard radios of [the last study](borrowed-airtime.md), the first version of the order broke 10, against 7 before, which one run cannot tell from chance.
+
+**7 of 93 is no better than the 13 of 200 that we had,** and the aim of 8 in 200 is missed. On seed 93043 a phone never follows its radio's handover, and stays at a guest on the lowest rung for 35 s. Why is not known.
