@@ -92,8 +92,15 @@ func TestALowerGrantDoesNotRestartASegmentThatIsOnTime(t *testing.T) {
 
 func TestTheGrantSurvivesALink(t *testing.T) {
 	t.Parallel()
+	grantSurvives(t, plan.Slot, 1) // the tap lands on a key frame
+	grantSurvives(t, 0, 2)         // its second segment plays one slot later, and so is asked for before any plan can name the fan
+}
+
+// grantSurvives taps after some time. Only so many segments may be under the grant.
+func grantSurvives(t *testing.T, after time.Duration, ungranted int) {
 	for i, at := 0, 10*time.Second; at < 12*time.Second; i, at = i+1, at+130*ms {
 		h := newHall(t, 2, live(1, 0, 0))
+		h.run(after)
 		h.tap("main")
 		h.run(at)
 		h.links[i%2].dead = true
@@ -102,7 +109,7 @@ func TestTheGrantSurvivesALink(t *testing.T) {
 				t.Fatalf("the link died at %v, and at %v the grant was gone", at, h.now-h.tapped)
 			}
 		}
-		if slices.ContainsFunc(h.segments(), func(p phone.Part) bool { return p.Requested > h.tapped+plan.Slot && p.Rung < 2 }) {
+		if slices.ContainsFunc(h.segments()[ungranted:], under(2)) || h.segments()[ungranted-1].Requested > h.tapped+plan.Slot {
 			t.Errorf("the link died at %v: %s", at, h.story())
 		}
 	}

@@ -282,12 +282,19 @@ func TestAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb(t *testing.T) {
 		h.run(h.takes[0].Until + gap - h.now)
 		h.takes[0].From, h.takes[0].Until = gap, 0
 		h.run(3 * time.Second)
-		resumed := h.played[max(0, slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Done > h.now-3*time.Second }))]
 		h.reports = nil
 		h.run(10 * time.Second)
 		low := slices.ContainsFunc(h.reports, func(r plan.Report) bool { return r.BufferMs < plan.LowBufferMs })
-		if low || len(h.reports) == 0 || h.longestStall() > 0 && h.behind(resumed) > time.Second {
+		var slowed time.Duration // on its way back to the venue's delay
+		for _, p := range h.played[:len(h.played)-1] {
+			slowed += max(0, p.PartTime-media.PartTime)
+		}
+		if low || len(h.reports) == 0 || h.longestStall() > 0 && h.behind(h.last())-slowed > time.Second {
 			t.Errorf("after a gap of %v it has %v in hand, with %s", gap, h.status().Buffer, h.story())
+		}
+		stall := h.longestStall()
+		if h.run(15 * time.Second); (h.behind(h.last())-liveDelay).Abs() > 50*ms || h.longestStall() > stall {
+			t.Errorf("after a gap of %v it ends %v behind, with %s", gap, h.behind(h.last()), h.story())
 		}
 	}
 }
