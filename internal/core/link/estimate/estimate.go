@@ -51,6 +51,7 @@ type Wire interface {
 
 // Radio is what others may use of a capacity.Window.
 type Radio interface {
+	OpenTo(ofQueue float64) bool
 	Free() plan.Air
 	Usual() plan.Air
 	Carries() plan.Air
