@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
 // playedSince tells whether a fan's phone has played anything since one of the scenario's times.
@@ -77,7 +79,7 @@ func TestATapOnWhatNoLinkHoldsStartsAtOnce(t *testing.T) {
 		s.Events = append(s.Events, scenario.Event{AtS: 1 + 1.3*float64(i), Do: scenario.Watch, Feed: name})
 	}
 	w := newWorld(s, 1, storm{}, "")
-	for i, e := range s.Events {
+	for _, e := range s.Events {
 		w.at(e.AtS, func() {
 			for _, l := range w.edges {
 				if _, held := l.relay.Parts(l.clock(), media.Ref{Feed: e.Feed, Take: 1}); held {
@@ -85,15 +87,9 @@ func TestATapOnWhatNoLinkHoldsStartsAtOnce(t *testing.T) {
 				}
 			}
 		})
-		within := 40 * ms
-		if i%2 == 0 { // and the time that its paths need for what it is not to show
-			began := plan.SegmentTime * time.Duration(i) / time.Duration(len(s.Feeds))
-			hidden := ((zero + scenario.Duration(e.AtS) - began - s.LiveDelay()) % plan.SegmentTime).Truncate(media.PartTime)
-			within += plan.Kbps(2 * 20_000).Time(s.Ladder[0].Bytes(hidden))
-		}
-		w.at(e.AtS+within.Seconds(), func() {
+		w.at(e.AtS+0.04, func() {
 			if !w.playedSince(0, e.AtS+actS) {
-				t.Errorf("%s has not started %v after the tap", e.Feed, within)
+				t.Errorf("%s has not started 40 ms after the tap", e.Feed)
 			}
 		})
 	}
@@ -122,5 +118,26 @@ func TestAVenueAtTheLeastLiveDelayPlays(t *testing.T) {
 	if !verdict.Held() || behind == 0 || behind > proto.LeastLiveDelay+media.PartTime || verdict.Measures["wait_p99_s"] > 0.2 || verdict.Measures["quality"] < 0.9 {
 		verdict.Print(t.Output())
 		t.Fail()
+	}
+}
+
+// A full radio takes about 25 ms for a round of turns, and a tap needs several.
+func TestTapsOnFullRadiosStartSoonAndNearTheDelay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s, err := evening.Make("wifi-night", evening.Options{Seats: 120, Links: 3, DurationS: 40, Seed: seed + 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do != scenario.Watch })
+		run, err := judge.Load(play(t, s, 1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		verdict := run.Judge()
+		if m := verdict.Measures; !verdict.Held() || m["wait_p50_s"] > 0.055 || m["wait_p99_s"] > 0.12 || m["live_delay_p99_s"] > 3.6 {
+			verdict.Print(t.Output())
+			t.Fail()
+		}
 	}
 }

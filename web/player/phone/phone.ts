@@ -5,6 +5,7 @@ import {
   FIRST_GRANT,
   Grade,
   type Kind,
+  LANDS_OVER,
   LAST_MOMENT,
   LEAST_FEED_DELAY,
   MAX_PATHS,
@@ -166,7 +167,8 @@ export class Phone {
     this.reporter.waited += v.stalled(now);
     this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
     this.viewing.sides = this.sides;
-    if (cue.take === 0 && !this.viewing.rewound) this.viewing.lead = this.paths.sinceKey(at - this.aim.extra(now));
+    if (cue.take === 0 && !this.viewing.rewound && this.paths.nearest() <= LANDS_OVER)
+      this.viewing.lead = this.paths.sinceKey(at - this.aim.extra(now));
   }
 
   accepted(route: Route): void {
@@ -281,7 +283,7 @@ export class Phone {
   private play(c: Clock): void {
     const v = this.viewing;
     while (!v.ended) {
-      const waits = v.lands(c.now) && v.land(c, this.aim, this.dates(), v.whole);
+      const waits = v.lands(c.now) && v.land(c, this.aim, this.dates(), v.supply);
       v.landing = waits && !v.started;
       if (waits || v.doubted) return;
       const part = v.playable(c);

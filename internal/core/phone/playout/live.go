@@ -22,6 +22,8 @@ const (
 	// A tap waits for the parts that it is not to show for landWithin from the first answer. That must not lengthen the slowest starts, so it
 	// also ends leastPatience after it asked, and a little later the more the delay matters: by morePatience at 1 s, and twice that at 0.5 s.
 	landWithin, leastPatience, morePatience = 55 * time.Millisecond, 50 * time.Millisecond, 65 * time.Millisecond
+	// These take its place if little is left to gain, or much. See waitsUntil.
+	briefPatience, longPatience = 35 * time.Millisecond, 110 * time.Millisecond
 	// A second landing comes within landAgainWithin, and only for what would take seconds to catch up. Until then the player has only playerLead.
 	landAgainWithin, leastJump, playerLead = time.Second, 250 * time.Millisecond, 100 * time.Millisecond
 	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
@@ -38,9 +40,19 @@ const (
 	mostGathered = 800 * time.Millisecond
 )
 
+// LandsOver is the longest round trip over which a tap expects to land. Over a longer one, it picks its rung for the key frame alone.
+const LandsOver = briefPatience
+
 // Dates are the links' word on the playhead's part: the latest at which any says that it was Filmed, and the soonest at which any has it Due on
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
 type Dates struct{ Filmed, Due time.Duration }
+
+// Supply is how a tap's parts are coming. So many on end are Whole. Brisk paths bring another in about a link's tick, and Lone says that
+// there is only one, which is near enough for several round trips.
+type Supply struct {
+	Whole       int
+	Brisk, Lone bool
+}
 
 func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
 
@@ -50,9 +62,9 @@ func (h *Playhead) Lands(now time.Duration) bool {
 }
 
 // Land sets a tap's Lead: the parts from its key frame to the one that is due on the screens. It tells whether to wait for more than the
-// whole ones that are in hand. A phone too slow to get them in landWithin shows the last that it has, and steers from there. But
+// whole ones that are in hand. A phone too slow to get them by waitsUntil shows the last that it has, and steers from there. But
 // a feed that is nearer than any venue's delay is watched for being so near. Its viewing jumps the rest, if that comes in landAgainWithin.
-func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool) {
+func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, s Supply) (waits bool) {
 	if h.Lead = 0; !h.scheduled() {
 		return false
 	}
@@ -64,17 +76,31 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, whole int) (waits bool)
 	switch {
 	case h.Started && (a.Delay >= proto.LeastLiveDelay || late < leastJump):
 		return false
-	case h.Started && hidden >= whole: // what the player has been given cannot be hidden
+	case h.Started && hidden >= s.Whole: // what the player has been given cannot be hidden
 		return !c.Reached(h.Due - playerLead)
-	case !c.Reached(h.landsBy):
-		waits = hidden >= whole
+	case !c.Reached(h.waitsUntil(a, s, late-h.Feed.Time(media.PartNumber(max(0, s.Whole-1))))):
+		waits = hidden >= s.Whole
 	case h.Rescued && !h.Started: // the next segment may need a rescue too, and so all the time there is
 		hidden = 0
 	default:
-		hidden = min(hidden, max(0, whole-1))
+		hidden = min(hidden, max(0, s.Whole-1))
 	}
 	h.Lead = h.Feed.Time(media.PartNumber(hidden))
 	return waits
+}
+
+// waitsUntil is when a tap gives up on its hidden parts, if it would then start so far behind its schedule. Under a tenth of the delay is
+// soon made up, so only brisk paths are waited for. More than any stall may add takes over 10 s. A lone path waits longer to avoid that, since
+// it is most likely a radio's, which brings a few parts in each round.
+func (h *Playhead) waitsUntil(a *Aim, s Supply, back time.Duration) time.Duration {
+	switch {
+	case h.Started || a.Delay < proto.LeastLiveDelay:
+	case back < a.Delay/10 && !s.Brisk:
+		return min(h.landsBy, h.tapAt+briefPatience)
+	case back > mostRaise && s.Lone && !h.Rescued:
+		return max(h.landsBy, h.tapAt+longPatience)
+	}
+	return h.landsBy
 }
 
 // TooNear tells whether the next part must wait until more has been filmed, as at a camera's first picture or after a gap.

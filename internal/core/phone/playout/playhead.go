@@ -29,15 +29,15 @@ type Playhead struct {
 	// Lead is the media time from Next on that is not to be shown. A tap waits for it until landsBy, which is 0 before its take is known.
 	Lead, landsBy time.Duration
 	Speed         plan.Speed
-	// AnswerableAt is the tap, or the last welcome by an edge, since no link could answer before there was one.
-	AnswerableAt time.Duration
+	// tapAt is the tap. AnswerableAt is that or the last welcome by an edge, since no link could answer before there was one.
+	tapAt, AnswerableAt time.Duration
 	// The last part that was within the furthest aim played at allowedAt, and the last that was not ahead of its schedule at inStepAt.
 	allowedAt, inStepAt time.Duration
 }
 
 // New needs its first part at some time.
 func New(due time.Duration, speed plan.Speed) Playhead {
-	return Playhead{Due: due, AnswerableAt: due, allowedAt: due, inStepAt: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
+	return Playhead{Due: due, tapAt: due, AnswerableAt: due, allowedAt: due, inStepAt: due, Speed: speed, PartTime: speed.Stretch(media.Usual.PartTime())}
 }
 
 // Seq is the segment of the next part.

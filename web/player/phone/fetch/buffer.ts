@@ -1,10 +1,12 @@
 // What one viewing is fetching, or has yet to play, as in buffer.go.
 import {
   ALL_SLICES,
+  BRISK,
   FEW_PARTS,
   MOST_AHEAD,
   Grade,
   HELD_UNTIL,
+  LANDS_OVER,
   MAX_WISHES,
   MOST_BUFFER,
   SEGMENT_TIME,
@@ -22,7 +24,7 @@ import type { Clock } from "../clock";
 import { type Feed, filmedAt } from "../feed";
 import type { Path } from "../paths/path";
 import type { Paths } from "../paths/set";
-import { Playhead } from "../playout/playhead";
+import { Playhead, type Supply } from "../playout/playhead";
 import type { Choice, Fetch, Segment } from "./segment";
 
 export class PartBuffer extends Playhead {
@@ -124,10 +126,14 @@ export class PartBuffer extends Playhead {
   }
 
   /** How many parts on end are in hand. */
-  get whole(): number {
+  get supply(): Supply {
     const pending = this.pending();
     const lacking = pending.findIndex(({ part }) => !part.whole);
-    return lacking < 0 ? pending.length : lacking;
+    return {
+      whole: lacking < 0 ? pending.length : lacking,
+      brisk: this.segments.length > 0 && this.paths.reach() >= BRISK * this.segments[0].choice.bitrate,
+      lone: this.paths.all.length === 1 && this.paths.nearest() <= LANDS_OVER / 2,
+    };
   }
 
   playable(c: Clock): Fetch | undefined {

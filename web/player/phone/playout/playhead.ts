@@ -1,5 +1,6 @@
 // When each part plays, and how far behind the camera that should be, as in playhead.go and live.go.
 import {
+  BRIEF_PATIENCE,
   IN_STEP,
   Kind,
   LAND_AGAIN_WITHIN,
@@ -7,9 +8,11 @@ import {
   LEAST_LIVE_DELAY,
   LEAST_PACE,
   LEAST_PATIENCE,
+  LONG_PATIENCE,
   MORE_PATIENCE,
   MOST_GATHERED,
   MOST_PACE,
+  MOST_RAISE,
   MOST_UNEARNED,
   NEAR_FOR,
   PLAYER_LEAD,
@@ -23,12 +26,19 @@ import type { Clock } from "../clock";
 import { type Dates, type Feed, NO_FEED, filmedAt } from "../feed";
 import type { Aim } from "./aim";
 
+export interface Supply {
+  whole: number;
+  brisk: boolean;
+  lone: boolean;
+}
+
 export class Playhead {
   feed = NO_FEED;
   rewound = false;
   cued = false;
   rescued = false;
   private landsBy: Duration = 0;
+  private readonly tapAt: Duration;
   answerableAt: Duration;
   private allowedAt: Duration;
   private inStepAt: Duration;
@@ -45,7 +55,7 @@ export class Playhead {
     readonly speed: Speed,
   ) {
     this.partTime = stretch(speed, this.usualTime);
-    this.answerableAt = this.allowedAt = this.inStepAt = due;
+    this.tapAt = this.answerableAt = this.allowedAt = this.inStepAt = due;
   }
 
   get perSegment(): number {
@@ -126,7 +136,8 @@ export class Playhead {
   }
 
   /** Sets a tap's lead, and tells whether to wait for more than the whole parts that are in hand. */
-  land(c: Clock, a: Aim, d: Dates, whole: number): boolean {
+  land(c: Clock, a: Aim, d: Dates, supply: Supply): boolean {
+    const { whole } = supply;
     this.lead = 0;
     if (!this.scheduled) return false;
     const from = Math.max(c.now, this.due);
@@ -138,11 +149,18 @@ export class Playhead {
     const hidden = Math.min(div(Math.max(0, late + IN_STEP), this.usualTime), this.perSegment - 1 - this.nextIndex);
     if (this.started && (a.delay >= LEAST_LIVE_DELAY || late < LEAST_JUMP)) return false;
     if (this.started && hidden >= whole) return !c.reached(this.due - PLAYER_LEAD);
-    const overdue = c.reached(this.landsBy);
+    const overdue = c.reached(this.waitsUntil(a, supply, late - Math.max(0, whole - 1) * this.usualTime));
     this.lead =
       (overdue ? Math.min(hidden, this.rescued && !this.started ? 0 : Math.max(0, whole - 1)) : hidden) *
       this.usualTime;
     return !overdue && hidden >= whole;
+  }
+
+  private waitsUntil(a: Aim, { brisk, lone }: Supply, back: Duration): Duration {
+    const { landsBy, tapAt } = this;
+    if (this.started || a.delay < LEAST_LIVE_DELAY) return landsBy;
+    if (back < div(a.delay, 10) && !brisk) return Math.min(landsBy, tapAt + BRIEF_PATIENCE);
+    return back > MOST_RAISE && lone && !this.rescued ? Math.max(landsBy, tapAt + LONG_PATIENCE) : landsBy;
   }
 
   tooNear(c: Clock, a: Aim, inHand: Duration): boolean {
