@@ -158,6 +158,7 @@ export const FEW_PARTS = 400000000;
 export const MOST_AHEAD = 1000000000;
 export const HELD_UNTIL = 200000000;
 export const BRISK = 50;
+export const NEARBY = 18000000;
 export const MOST_CREDIT = 4;
 export const IN_THE_WAY = 6144;
 export const RESCUE_LEAD = 600000000;
@@ -180,7 +181,6 @@ export const NEAR_FOR = 2000000000;
 export const STUCK_FOR = 6000000000;
 export const MOST_UNEARNED = 400000000;
 export const MOST_GATHERED = 800000000;
-export const LANDS_OVER = 35000000;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
 export type Hello = c.Value<typeof Hello>;

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -69,36 +68,18 @@ func TestASlowPhoneDoesNotWaitForWhatItWouldNotShow(t *testing.T) {
 	}
 }
 
-// The path brings a hidden part in about 12 ms.
+// Its signal is strong, but it shares the air, and gets a hidden part in about 11 ms.
 func TestATapOnALonePathDoesNotStartFurtherBackThanAStallMayPutIt(t *testing.T) {
 	t.Parallel()
 	for phase := time.Second; phase < 3*time.Second; phase += 68 * ms {
 		h := newHall(t, 1, live(1, 0, 0))
-		h.move(1400)
+		h.move(60_000)
+		h.links[0].kbps = 1400
 		h.run(phase)
 		h.tap("main")
 		if h.run(4 * time.Second); h.behind(h.landed()) > liveDelay+time.Second+50*ms || h.landed().Plays > h.tapped+115*ms || h.longestStall() > 0 {
 			t.Errorf("at phase %v it lands %v behind, with %s", phase, h.behind(h.landed()), h.story())
 		}
-	}
-}
-
-// Its round trip leaves it no time to land.
-func TestAFarPhoneGivesUpNoRungForPartsThatItWillShow(t *testing.T) {
-	t.Parallel()
-	var rungs []plan.Rung
-	for phase := time.Duration(0); phase < plan.SegmentTime; phase += 200 * ms {
-		h := newHall(t, 1, live(1, 0, 0))
-		h.links[0].delay = 40 * ms
-		h.move(3000)
-		h.tap("main")
-		h.run(10*time.Second + phase)
-		h.tap("main")
-		h.run(time.Second)
-		rungs = append(rungs, h.played[0].Rung)
-	}
-	if slices.Min(rungs) < 2 {
-		t.Errorf("its taps start at the rungs %v", rungs)
 	}
 }
 

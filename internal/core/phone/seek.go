@@ -50,7 +50,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	if at := max(cue.At, 0); cue.Take != 0 {
 		v.Feed, v.Next, v.Lead = proto.Feed{Take: cue.Take}, media.Usual.At(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
 		v.sought = Cue{Take: cue.Take, At: at}
-	} else if !v.Rewound && p.paths.Nearest() <= playout.LandsOver {
+	} else if !v.Rewound {
 		v.Lead = p.paths.SinceKey(head.Due - p.aim.Extra(now))
 	}
 }

@@ -5,7 +5,6 @@ import {
   FIRST_GRANT,
   Grade,
   type Kind,
-  LANDS_OVER,
   LAST_MOMENT,
   LEAST_FEED_DELAY,
   MAX_PATHS,
@@ -167,8 +166,7 @@ export class Phone {
     this.reporter.waited += v.stalled(now);
     this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
     this.viewing.sides = this.sides;
-    if (cue.take === 0 && !this.viewing.rewound && this.paths.nearest() <= LANDS_OVER)
-      this.viewing.lead = this.paths.sinceKey(at - this.aim.extra(now));
+    if (cue.take === 0 && !this.viewing.rewound) this.viewing.lead = this.paths.sinceKey(at - this.aim.extra(now));
   }
 
   accepted(route: Route): void {

@@ -40,15 +40,12 @@ const (
 	mostGathered = 800 * time.Millisecond
 )
 
-// LandsOver is the longest round trip over which a tap expects to land. Over a longer one, it picks its rung for the key frame alone.
-const LandsOver = briefPatience
-
 // Dates are the links' word on the playhead's part: the latest at which any says that it was Filmed, and the soonest at which any has it Due on
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
 type Dates struct{ Filmed, Due time.Duration }
 
 // Supply is how a tap's parts are coming. So many on end are Whole. Brisk paths bring another in about a link's tick, and Lone says that
-// there is only one, which is near enough for several round trips.
+// there is only one, which is fast and near.
 type Supply struct {
 	Whole       int
 	Brisk, Lone bool

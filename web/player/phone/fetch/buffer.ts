@@ -5,10 +5,11 @@ import {
   FEW_PARTS,
   MOST_AHEAD,
   Grade,
+  GUESS,
   HELD_UNTIL,
-  LANDS_OVER,
   MAX_WISHES,
   MOST_BUFFER,
+  NEARBY,
   SEGMENT_TIME,
   type Speed,
   type Status,
@@ -129,10 +130,11 @@ export class PartBuffer extends Playhead {
   get supply(): Supply {
     const pending = this.pending();
     const lacking = pending.findIndex(({ part }) => !part.whole);
+    const { paths } = this;
     return {
       whole: lacking < 0 ? pending.length : lacking,
-      brisk: this.segments.length > 0 && this.paths.reach() >= BRISK * this.segments[0].choice.bitrate,
-      lone: this.paths.all.length === 1 && this.paths.nearest() <= LANDS_OVER / 2,
+      brisk: this.segments.length > 0 && paths.reach() >= BRISK * this.segments[0].choice.bitrate,
+      lone: paths.all.length === 1 && paths.reach() >= GUESS && paths.nearest() <= NEARBY,
     };
   }
 
