@@ -36,10 +36,10 @@ The step for a replay also passes if its angles never agree, since the page retu
 
 | | |
 |---|---|
-| `TestATapOnWhatNoLinkHoldsStartsAtOnce` | **Eased:** a camera's 40 ms now has the time for its hidden bytes added. Those are new, and replays keep 40 ms |
+| `TestATapOnWhatNoLinkHoldsStartsAtOnce` | **Eased:** a camera's 40 ms now has the time for its hidden bytes added. Those are new, and replays keep 40 ms. [Since restored](on-schedule.md#taps-on-radios) |
 | `TestAnEdgeThatHangsWhileItIsOverloadedStallsNobodyForLong`, `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff` | Lost their marks, with the same workloads. A harder case of the first is marked |
-| `TestTheGrantSurvivesALink` | Exempts the segments asked for in a tap's first slot, and not only the first one |
-| `TestAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb` | Reads the delay where the viewing goes on, and not at the end |
+| `TestTheGrantSurvivesALink` | Exempts the segments asked for in a tap's first slot, and not only the first one. Since replaced: a tap on a key frame has the old check. In the old case the second segment plays 0.5 s after the tap, before any plan can name the fan, so just those two are exempt |
+| `TestAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb` | Reads the delay where the viewing goes on, and not at the end. Since replaced: the old bound of 1 s at the end forbade the return to the delay. It now holds there less only the slow play, and the return is checked too |
 | The reports' count | The old bounds hold at a delay of 1 s and with a dead path. A calm phone sends half |
 | The judge | Lets a live tap start within a segment, and takes the hidden part off its delay, as the record's format does |
 | `TestQuickChangesOfCameraStayLive` | Its bound went from 3.5 to 3 s. The case before a link answers is now a tap, and is tested as one |
