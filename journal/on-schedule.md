@@ -107,6 +107,7 @@ At a delay of 1 s, half of the queue cost 0.004 of quality, and buffers ran low 
 | Busy Wi-Fi, at a round trip of 24 ms | 0.084 to 0.087, 0.081 to 0.086 | 0.37 to 1.40, 0.39 to 1.18 | 4.26 to 4.36, 4.26 to 4.35 | Within 0.003 |
 
 - **The long wait is only for a lone, fast, near path.** On wires it took the wait's p99 from 0.076 to 0.086 s, for 0.02 s of delay. On busy Wi-Fi it added 0.015 s to the median, and gained 0.1 s.
+- **Far paths keep the one limit.** With the brief wait there too, a pinned hall on cellular had one long stall, and no gain showed.
 - **On wires the median stays 0.01 s above v0.5.3's.** Runs come at the paths' own rate, 4 ms a part, so only landing less would win it back. Waiting without limit gives a delay of 2.64 s at p99, and a wait of 0.11 s.
 - **The 40 ms of `TestATapOnWhatNoLinkHoldsStartsAtOnce` holds again**, since a tap on slow paths does not wait for its last part. Its runs are of 0.5 to 0.8 s. One of 1.8 s would take its wires 70 ms.
 - **Far phones still do not land.** The bad night's delay is 4.3 s at p99, where it was 3.7, and its quality is 0.007 lower. On busy Wi-Fi that is 0.014. We put that down to the bytes of catching up. The next key frame would serve them better, but they could return from ahead only by waiting.

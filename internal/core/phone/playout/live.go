@@ -44,11 +44,11 @@ const (
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
 type Dates struct{ Filmed, Due time.Duration }
 
-// Supply is how a tap's parts are coming. So many on end are Whole. Brisk paths bring another in about a link's tick, and Lone says that
-// there is only one, which is fast and near.
+// Supply is how a tap's parts are coming. So many on end are Whole. Slow paths need over a link's tick for each, and Lone says that there is
+// only one, which is fast. Neither is said of far paths, over which a tap seldom lands.
 type Supply struct {
-	Whole       int
-	Brisk, Lone bool
+	Whole      int
+	Slow, Lone bool
 }
 
 func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
@@ -87,12 +87,12 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, s Supply) (waits bool) 
 }
 
 // waitsUntil is when a tap gives up on its hidden parts, if it would then start so far behind its schedule. Under a tenth of the delay is
-// soon made up, so only brisk paths are waited for. More than any stall may add takes over 10 s. A lone path waits longer to avoid that, since
+// soon made up, so slow paths are not waited for. More than any stall may add takes over 10 s. A lone path waits longer to avoid that, since
 // it is most likely a radio's, which brings a few parts in each round.
 func (h *Playhead) waitsUntil(a *Aim, s Supply, back time.Duration) time.Duration {
 	switch {
 	case h.Started || a.Delay < proto.LeastLiveDelay:
-	case back < a.Delay/10 && !s.Brisk:
+	case back < a.Delay/10 && s.Slow:
 		return min(h.landsBy, h.tapAt+briefPatience)
 	case back > mostRaise && s.Lone && !h.Rescued:
 		return max(h.landsBy, h.tapAt+longPatience)

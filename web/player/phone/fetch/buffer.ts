@@ -131,10 +131,11 @@ export class PartBuffer extends Playhead {
     const pending = this.pending();
     const lacking = pending.findIndex(({ part }) => !part.whole);
     const { paths } = this;
+    const near = paths.nearest() <= NEARBY;
     return {
       whole: lacking < 0 ? pending.length : lacking,
-      brisk: this.segments.length > 0 && paths.reach() >= BRISK * this.segments[0].choice.bitrate,
-      lone: paths.all.length === 1 && paths.reach() >= GUESS && paths.nearest() <= NEARBY,
+      slow: near && this.segments.length > 0 && paths.reach() < BRISK * this.segments[0].choice.bitrate,
+      lone: near && paths.all.length === 1 && paths.reach() >= GUESS,
     };
   }
 

@@ -28,7 +28,7 @@ import type { Aim } from "./aim";
 
 export interface Supply {
   whole: number;
-  brisk: boolean;
+  slow: boolean;
   lone: boolean;
 }
 
@@ -156,10 +156,10 @@ export class Playhead {
     return !overdue && hidden >= whole;
   }
 
-  private waitsUntil(a: Aim, { brisk, lone }: Supply, back: Duration): Duration {
+  private waitsUntil(a: Aim, { slow, lone }: Supply, back: Duration): Duration {
     const { landsBy, tapAt } = this;
     if (this.started || a.delay < LEAST_LIVE_DELAY) return landsBy;
-    if (back < div(a.delay, 10) && !brisk) return Math.min(landsBy, tapAt + BRIEF_PATIENCE);
+    if (back < div(a.delay, 10) && slow) return Math.min(landsBy, tapAt + BRIEF_PATIENCE);
     return back > MOST_RAISE && lone && !this.rescued ? Math.max(landsBy, tapAt + LONG_PATIENCE) : landsBy;
   }
 
