@@ -28,9 +28,9 @@ func (s *Scheduler) Pump(now time.Duration) (held bool) {
 }
 
 // open tells whether the link may write a path's next piece. A radio sends a phone one turn in each round of its queue, and a tap needs
-// several turns. So while one is under way, those who can wait keep the rounds short.
+// several turns. So while one is under way, those who can wait keep the rounds short. A phone that dials again after a roam has not tapped.
 func (s *Scheduler) open(now time.Duration, p *Path) bool {
-	if sub := &p.Subscription; p.Starting(now) && sub.plays(p.next.request, p.next.part.Index) <= now {
+	if sub := &p.Subscription; sub.Tapped.Take != 0 && p.Starting(now) && sub.plays(p.next.request, p.next.part.Index) <= now {
 		s.tapUntil = now + tapRound
 	}
 	r := s.Estimator.Radio
