@@ -44,7 +44,7 @@ const (
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
 type Dates struct{ Filmed, Due time.Duration }
 
-// Supply is how a tap's parts are coming. So many on end are Whole. Slow paths need over a link's tick for each, and Lone says that there is
+// Supply is how a tap's parts are coming. So many on end are Whole. Slow says that its several paths need over a tick for each, and Lone that there is
 // only one, which is fast. Neither is said of far paths, over which a tap seldom lands.
 type Supply struct {
 	Whole      int

@@ -134,7 +134,11 @@ export class PartBuffer extends Playhead {
     const near = paths.nearest() <= NEARBY;
     return {
       whole: lacking < 0 ? pending.length : lacking,
-      slow: near && this.segments.length > 0 && paths.reach() < BRISK * this.segments[0].choice.bitrate,
+      slow:
+        near &&
+        paths.all.length > 1 &&
+        this.segments.length > 0 &&
+        paths.reach() < BRISK * this.segments[0].choice.bitrate,
       lone: near && paths.all.length === 1 && paths.reach() >= GUESS,
     };
   }
