@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
-	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
 // playedSince tells whether a fan's phone has played anything since one of the scenario's times.
@@ -118,26 +116,5 @@ func TestAVenueAtTheLeastLiveDelayPlays(t *testing.T) {
 	if !verdict.Held() || behind == 0 || behind > proto.LeastLiveDelay+media.PartTime || verdict.Measures["wait_p99_s"] > 0.2 || verdict.Measures["quality"] < 0.9 {
 		verdict.Print(t.Output())
 		t.Fail()
-	}
-}
-
-// A full radio takes about 25 ms for a round of turns, and a tap needs several.
-func TestTapsOnFullRadiosStartSoonAndNearTheDelay(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(3) {
-		s, err := evening.Make("wifi-night", evening.Options{Seats: 120, Links: 3, DurationS: 40, Seed: seed + 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do != scenario.Watch })
-		run, err := judge.Load(play(t, s, 1))
-		if err != nil {
-			t.Fatal(err)
-		}
-		verdict := run.Judge()
-		if m := verdict.Measures; !verdict.Held() || m["wait_p50_s"] > 0.055 || m["wait_p99_s"] > 0.12 || m["live_delay_p99_s"] > 3.6 {
-			verdict.Print(t.Output())
-			t.Fail()
-		}
 	}
 }

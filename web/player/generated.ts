@@ -170,7 +170,6 @@ export const LAND_WITHIN = 55000000;
 export const LEAST_PATIENCE = 50000000;
 export const MORE_PATIENCE = 65000000;
 export const BRIEF_PATIENCE = 35000000;
-export const LONG_PATIENCE = 110000000;
 export const LAND_AGAIN_WITHIN = 1000000000;
 export const LEAST_JUMP = 250000000;
 export const PLAYER_LEAD = 100000000;

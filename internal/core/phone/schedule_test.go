@@ -68,21 +68,6 @@ func TestASlowPhoneDoesNotWaitForWhatItWouldNotShow(t *testing.T) {
 	}
 }
 
-// Its signal is strong, but it shares the air, and gets a hidden part in about 11 ms.
-func TestATapOnALonePathDoesNotStartFurtherBackThanAStallMayPutIt(t *testing.T) {
-	t.Parallel()
-	for phase := time.Second; phase < 3*time.Second; phase += 68 * ms {
-		h := newHall(t, 1, live(1, 0, 0))
-		h.move(60_000)
-		h.links[0].kbps = 1400
-		h.run(phase)
-		h.tap("main")
-		if h.run(4 * time.Second); h.behind(h.landed()) > liveDelay+time.Second+50*ms || h.landed().Plays > h.tapped+115*ms || h.longestStall() > 0 {
-			t.Errorf("at phase %v it lands %v behind, with %s", phase, h.behind(h.landed()), h.story())
-		}
-	}
-}
-
 func TestADisturbedPhoneFallsBackAndReturnsWhenItIsCalm(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, live(1, 0, 0))

@@ -51,7 +51,6 @@ type Wire interface {
 
 // Radio is what others may use of a capacity.Window.
 type Radio interface {
-	OpenTo(ofQueue float64) bool
 	Free() plan.Air
 	Usual() plan.Air
 	Carries() plan.Air

@@ -8,33 +8,19 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-const (
-	// aboutToPlay is the deadline under which a piece ends its frame.
-	aboutToPlay = 200 * time.Millisecond
-	// For tapRound after a piece that a tap waits for, those that are not due within tapYields fill only besideTap of a radio's queue.
-	tapRound, tapYields, besideTap = 40 * time.Millisecond, 2 * aboutToPlay, 2.0 / 3
-)
+// aboutToPlay is the deadline under which a piece ends its frame.
+const aboutToPlay = 200 * time.Millisecond
 
 // Pump sends pieces for as long as the link's pace, the slot's budget and the sockets allow. It tells whether it had to leave a piece
 // for which a socket had room.
 func (s *Scheduler) Pump(now time.Duration) (held bool) {
 	p := s.pick(now)
-	for pieces := 0; p != nil && (pieces > 0 || s.open(now, p)) && s.send(now, p); {
+	for pieces := 0; p != nil && (s.Estimator.Open() || pieces > 0) && s.send(now, p); {
 		if pieces++; !s.goesOn(now, p, pieces) {
 			p, pieces = s.pick(now), 0
 		}
 	}
 	return p != nil
-}
-
-// open tells whether the link may write a path's next piece. A radio sends a phone one turn in each round of its queue, and a tap needs
-// several turns. So while one is under way, those who can wait keep the rounds short. A phone that dials again after a roam has not tapped.
-func (s *Scheduler) open(now time.Duration, p *Path) bool {
-	if sub := &p.Subscription; sub.Tapped.Take != 0 && p.Starting(now) && sub.plays(p.next.request, p.next.part.Index) <= now {
-		s.tapUntil = now + tapRound
-	}
-	r := s.Estimator.Radio
-	return s.Estimator.Open() && (r == nil || now >= s.tapUntil || p.next.due <= now+tapYields || r.OpenTo(besideTap))
 }
 
 // send writes a path's next piece, and is false if the slot's budget is too small. A write costs far more than its bytes, so

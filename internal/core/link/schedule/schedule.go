@@ -75,8 +75,6 @@ type Scheduler struct {
 	awaiting map[media.Ref][]*Path
 	frames   []Frame
 	dry      bool // see turns.go
-	// tapUntil is until when a fan who has just tapped is taken to be waiting for bytes.
-	tapUntil time.Duration
 	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
 	aboveGrants *rate.Limiter
 }

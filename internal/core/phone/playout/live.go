@@ -22,8 +22,8 @@ const (
 	// A tap waits for the parts that it is not to show for landWithin from the first answer. That must not lengthen the slowest starts, so it
 	// also ends leastPatience after it asked, and a little later the more the delay matters: by morePatience at 1 s, and twice that at 0.5 s.
 	landWithin, leastPatience, morePatience = 55 * time.Millisecond, 50 * time.Millisecond, 65 * time.Millisecond
-	// These take its place if little is left to gain, or much. See waitsUntil.
-	briefPatience, longPatience = 35 * time.Millisecond, 110 * time.Millisecond
+	// briefPatience takes their place if little is left to gain. See waitsUntil.
+	briefPatience = 35 * time.Millisecond
 	// A second landing comes within landAgainWithin, and only for what would take seconds to catch up. Until then the player has only playerLead.
 	landAgainWithin, leastJump, playerLead = time.Second, 250 * time.Millisecond, 100 * time.Millisecond
 	// inStep is how far ahead of its schedule a screen may be. The edges' dates for a camera differ by less.
@@ -44,11 +44,10 @@ const (
 // the screens. A viewing is behind by the first and ahead by the second, so no one link can move it.
 type Dates struct{ Filmed, Due time.Duration }
 
-// Supply is how a tap's parts are coming. So many on end are Whole. Slow says that its several paths need over a tick for each, and Lone that there is
-// only one, which is fast. Neither is said of far paths, over which a tap seldom lands.
+// Supply is how a tap's parts are coming. So many on end are Whole, and Slow says that several near paths need over a link's tick for each.
 type Supply struct {
-	Whole      int
-	Slow, Lone bool
+	Whole int
+	Slow  bool
 }
 
 func (h *Playhead) scheduled() bool { return h.Feed.Kind == media.Live && !h.Rewound }
@@ -87,15 +86,10 @@ func (h *Playhead) Land(c *clock.Clock, a *Aim, d Dates, s Supply) (waits bool) 
 }
 
 // waitsUntil is when a tap gives up on its hidden parts, if it would then start so far behind its schedule. Under a tenth of the delay is
-// soon made up, so slow paths are not waited for. More than any stall may add takes over 10 s. A lone path waits longer to avoid that, since
-// it is most likely a radio's, which brings a few parts in each round.
+// soon made up, so slow paths are not waited for.
 func (h *Playhead) waitsUntil(a *Aim, s Supply, back time.Duration) time.Duration {
-	switch {
-	case h.Started || a.Delay < proto.LeastLiveDelay:
-	case back < a.Delay/10 && s.Slow:
+	if s.Slow && back < a.Delay/10 && !h.Started && a.Delay >= proto.LeastLiveDelay {
 		return min(h.landsBy, h.tapAt+briefPatience)
-	case back > mostRaise && s.Lone && !h.Rescued:
-		return max(h.landsBy, h.tapAt+longPatience)
 	}
 	return h.landsBy
 }

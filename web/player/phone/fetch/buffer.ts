@@ -5,7 +5,6 @@ import {
   FEW_PARTS,
   MOST_AHEAD,
   Grade,
-  GUESS,
   HELD_UNTIL,
   MAX_WISHES,
   MOST_BUFFER,
@@ -139,7 +138,6 @@ export class PartBuffer extends Playhead {
         paths.all.length > 1 &&
         this.segments.length > 0 &&
         paths.reach() < BRISK * this.segments[0].choice.bitrate,
-      lone: near && paths.all.length === 1 && paths.reach() >= GUESS,
     };
   }
 

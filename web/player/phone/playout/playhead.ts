@@ -8,11 +8,9 @@ import {
   LEAST_LIVE_DELAY,
   LEAST_PACE,
   LEAST_PATIENCE,
-  LONG_PATIENCE,
   MORE_PATIENCE,
   MOST_GATHERED,
   MOST_PACE,
-  MOST_RAISE,
   MOST_UNEARNED,
   NEAR_FOR,
   PLAYER_LEAD,
@@ -29,7 +27,6 @@ import type { Aim } from "./aim";
 export interface Supply {
   whole: number;
   slow: boolean;
-  lone: boolean;
 }
 
 export class Playhead {
@@ -156,11 +153,9 @@ export class Playhead {
     return !overdue && hidden >= whole;
   }
 
-  private waitsUntil(a: Aim, { slow, lone }: Supply, back: Duration): Duration {
-    const { landsBy, tapAt } = this;
-    if (this.started || a.delay < LEAST_LIVE_DELAY) return landsBy;
-    if (back < div(a.delay, 10) && slow) return Math.min(landsBy, tapAt + BRIEF_PATIENCE);
-    return back > MOST_RAISE && lone && !this.rescued ? Math.max(landsBy, tapAt + LONG_PATIENCE) : landsBy;
+  private waitsUntil(a: Aim, { slow }: Supply, back: Duration): Duration {
+    const brief = slow && back < div(a.delay, 10) && !this.started && a.delay >= LEAST_LIVE_DELAY;
+    return brief ? Math.min(this.landsBy, this.tapAt + BRIEF_PATIENCE) : this.landsBy;
   }
 
   tooNear(c: Clock, a: Aim, inHand: Duration): boolean {
