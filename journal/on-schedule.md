@@ -75,13 +75,15 @@ fans began with 0.25 s in hand, where they had 0.55. A hall that fills in 6 s at
 Those halls passed by luck before, too: on six networks that no test uses, the earlier build failed 8 of the 36 runs.
 
 **Patience counts from the tap too.** On real clocks the slowest first answers take 60 ms and more, and 55 ms on top of those was the p99. So a tap also stops waiting 76 ms after it asked, at the default delay. Wires lose little by that.
-On Wi-Fi fewer taps landed, and the delay's p99 at 2.5 s was 3.7 to 3.9 s, where it was 3.6 before any landing. [That is mended](#taps-on-radios).
+On Wi-Fi fewer taps land, and the delay's p99 at 2.5 s is 3.7 to 3.9 s, where it was 3.6 before any landing. [A mend was built, and taken back](#taps-on-radios).
 
 **In drills** fewer taps land than in the simulation, since their first answers are later. A full hall's edge night had a delay of 3.42 s at p99, where it had 3.6, and the Wi-Fi hall 3.50. Their median waits rose by up to 0.02 s.
 
 **The default stays 2.5 s.** At 1.5 s one busy Wi-Fi evening of two had long stalls ([the table](../docs/performance.md#choose-a-delay)).
 
 ## Taps on radios
+
+**Only the brief wait on wires is in the tree.** The two rules for radios are in `RADIOHASH`, with their tests. [Why they were taken back](#why-they-were-taken-back) is at the end.
 
 **The problem.** On the Wi-Fi hall the median wait had gone from 0.056 to 0.076 s, and the delay's p99 from 3.6 to 4.0 s. Most live taps there waited out their 76 ms, and still did not land.
 The records showed why. Phones of 120 Mbit/s got their runs two or three parts at a time, 25 to 35 ms apart: one turn in each round of the link's own queue. Nobody was stuck. Those 4 s behind had tapped just before a key frame, and needed 15 s to catch up.
@@ -104,16 +106,30 @@ At a delay of 1 s, half of the queue cost 0.004 of quality, and buffers ran low 
 |---|---|---|---|---|
 | Wi-Fi | 0.069 to 0.070, 0.055 to 0.056 | 0.107 to 0.111, 0.110 | 3.97 to 4.08, 3.44 to 3.49 | Within 0.002 |
 | Wires, with an edge killed at the goal | 0.038 to 0.040, 0.037 to 0.039 | 0.076 to 0.098, 0.076 to 0.088 | 2.82 to 2.89, 2.79 to 2.83 | The same |
+| A fourth seed on wires | 0.037, 0.036 | 0.076, 0.077 | **2.94, 2.98** | 0.900, 0.901 |
+| `blind-wifi`, whole, on one seed | 0.063, 0.051 | 0.124, 0.117 | 3.78, 3.30 | **0.912, 0.909** |
 | Busy Wi-Fi, at a round trip of 24 ms | 0.084 to 0.087, 0.081 to 0.086 | 0.37 to 1.40, 0.39 to 1.18 | 4.26 to 4.36, 4.26 to 4.35 | Within 0.003 |
 
 - **The long wait is only for a lone, fast, near path.** On wires it took the wait's p99 from 0.076 to 0.086 s, for 0.02 s of delay. On busy Wi-Fi it added 0.015 s to the median, and gained 0.1 s.
 - **Far paths keep the one limit.** With the brief wait there too, a pinned hall on cellular had one long stall, and no gain showed.
 - **On wires the median stays 0.01 s above v0.5.3's.** Runs come at the paths' own rate, 4 ms a part, so only landing less would win it back. Waiting without limit gives a delay of 2.64 s at p99, and a wait of 0.11 s.
-- **The 40 ms of `TestATapOnWhatNoLinkHoldsStartsAtOnce` holds again**, since a tap on slow paths does not wait for its last part. Its runs are of 0.5 to 0.8 s. One of 1.8 s would take its wires 70 ms.
+- **The 40 ms of `TestATapOnWhatNoLinkHoldsStartsAtOnce` holds again**, since a tap on several slow paths does not wait for its last part. Its runs are of 0.5 to 0.8 s. One of 1.8 s would take its wires 70 ms.
 - **Far phones still do not land.** The bad night's delay is 4.3 s at p99, where it was 3.7, and its quality is 0.007 lower. On busy Wi-Fi that is 0.014. We put that down to the bytes of catching up. The next key frame would serve them better, but they could return from ahead only by waiting.
 - **A far tap's rung for its key frame alone** (`FARHASH`) won back 0.003 of that. Two pinned halls with loss then broke promise 5, each on one network, so it was dropped.
 - **The bad night's wait** is 0.43, 0.38 and 0.52 s on three seeds, against 0.41, 0.34 and 0.44. Its slowest 2% are all start-up, with no hidden part and no stall. With no landing at all it is 0.43, 0.35 and 0.47, so the rest is not traced.
 - **A pinned hall passes by luck.** `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff` failed with the long wait on its slow paths. With its times shifted, a watcher stalls for 2.9 s in 5 of 48 runs of that build, and in 6 of 48 of the one before.
+
+### Why they were taken back
+
+Every form that was tried failed one pinned hall on a full radio, and there was no time left to mend those.
+
+| Form | Fails |
+|---|---|
+| Shorter rounds, the long wait and the brief one (`BOTHHASH`) | Evening 158 of `TestNoGatheringStallsAWatcher`. The 201 others that ran held. On 12 networks that evening has steady waits on 2, and on 3 without the change, so this is chance |
+| The same, with the whole queue while settled fans run dry, or with no roamer's dial taken for a tap | The same evening |
+| No brief wait on a lone path, with the long wait, without it, or with it only on a link that has slack | `TestOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene`: strong phones wait 0.48 to 0.51 s, where 0.3 is allowed. Our guess is that more taps land, and a full radio never makes up their hidden bytes |
+
+The next step is to mend the gathering's stall, and then take the first form. With a roamer's dial not taken for a tap, it has not been measured.
 
 ## Why a tap does not start at its fair rung
 
