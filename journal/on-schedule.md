@@ -83,7 +83,7 @@ On Wi-Fi fewer taps land, and the delay's p99 at 2.5 s is 3.7 to 3.9 s, where it
 
 ## Taps on radios
 
-**Only the brief wait on wires is in the tree.** The two rules for radios are in `RADIOHASH`, with their tests. [Why they were taken back](#why-they-were-taken-back) is at the end.
+**Only the brief wait on wires is in the tree.** The two rules for radios are in `f2efe411`, with their tests. [Why they were taken back](#why-they-were-taken-back) is at the end.
 
 **The problem.** On the Wi-Fi hall the median wait had gone from 0.056 to 0.076 s, and the delay's p99 from 3.6 to 4.0 s. Most live taps there waited out their 76 ms, and still did not land.
 The records showed why. Phones of 120 Mbit/s got their runs two or three parts at a time, 25 to 35 ms apart: one turn in each round of the link's own queue. Nobody was stuck. Those 4 s behind had tapped just before a key frame, and needed 15 s to catch up.
@@ -115,7 +115,7 @@ At a delay of 1 s, half of the queue cost 0.004 of quality, and buffers ran low 
 - **On wires the median stays 0.01 s above v0.5.3's.** Runs come at the paths' own rate, 4 ms a part, so only landing less would win it back. Waiting without limit gives a delay of 2.64 s at p99, and a wait of 0.11 s.
 - **The 40 ms of `TestATapOnWhatNoLinkHoldsStartsAtOnce` holds again**, since a tap on several slow paths does not wait for its last part. Its runs are of 0.5 to 0.8 s. One of 1.8 s would take its wires 70 ms.
 - **Far phones still do not land.** The bad night's delay is 4.3 s at p99, where it was 3.7, and its quality is 0.007 lower. On busy Wi-Fi that is 0.014. We put that down to the bytes of catching up. The next key frame would serve them better, but they could return from ahead only by waiting.
-- **A far tap's rung for its key frame alone** (`FARHASH`) won back 0.003 of that. Two pinned halls with loss then broke promise 5, each on one network, so it was dropped.
+- **A far tap's rung for its key frame alone** (`8f321403`) won back 0.003 of that. Two pinned halls with loss then broke promise 5, each on one network, so it was dropped.
 - **The bad night's wait** is 0.43, 0.38 and 0.52 s on three seeds, against 0.41, 0.34 and 0.44. Its slowest 2% are all start-up, with no hidden part and no stall. With no landing at all it is 0.43, 0.35 and 0.47, so the rest is not traced.
 - **A pinned hall passes by luck.** `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff` failed with the long wait on its slow paths. With its times shifted, a watcher stalls for 2.9 s in 5 of 48 runs of that build, and in 6 of 48 of the one before.
 
@@ -125,7 +125,7 @@ Every form that was tried failed one pinned hall on a full radio, and there was 
 
 | Form | Fails |
 |---|---|
-| Shorter rounds, the long wait and the brief one (`BOTHHASH`) | Evening 158 of `TestNoGatheringStallsAWatcher`. The 201 others that ran held. On 12 networks that evening has steady waits on 2, and on 3 without the change, so this is chance |
+| Shorter rounds, the long wait and the brief one (`ae3c493a`) | Evening 158 of `TestNoGatheringStallsAWatcher`. The 201 others that ran held. On 12 networks that evening has steady waits on 2, and on 3 without the change, so this is chance |
 | The same, with the whole queue while settled fans run dry, or with no roamer's dial taken for a tap | The same evening |
 | No brief wait on a lone path, with the long wait, without it, or with it only on a link that has slack | `TestOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene`: strong phones wait 0.48 to 0.51 s, where 0.3 is allowed. Our guess is that more taps land, and a full radio never makes up their hidden bytes |
 
