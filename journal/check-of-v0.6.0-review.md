@@ -34,7 +34,7 @@ No test that ran unmarked got a mark. All new marks are on new tests, and each i
 | `lab/drill/witness`: a plain tap is taped as live | Right: that is the call which `Watch` makes. It allows only whole hidden parts before a live tap's first picture, by a rule that was there. |
 | `lab/drill/witness`: statuses are dated by subscriptions | As strict. A viewing's first subscription is never before its tap, and the new test plants a breach. |
 | `lab/judge` and `record`: shards' epochs | Each shard is now checked, and the sum still is. The sum names the newest plan of any shard, so it alone asks less. Together they are stricter. |
-| `TestATickLetsHandshakesBegin…` | Gone with its mechanism. Three tests cover the new one. None has a silent caller or a close in mid-exchange. |
+| `TestATickLetsHandshakesBegin…` | Gone with its mechanism. Three tests cover the new one, one of them with 40 callers that fall silent on one core. None has a close in mid-exchange. |
 | `TestAnAppRewindsAndHearsOfChanges` | It reloads the media playlist, since `?back=` now gives a multivariant one. The limits are the same. |
 | `TestLivePicturesGoWhole…`, `decodedSegments` | They expect the new bytes exactly. |
 | `TestTheGrantSurvivesALink`, `TestAGapOfAnyLengthLeaves…`, `TestATapOnWhatNoLinkHoldsStartsAtOnce` | Stricter. The first two were run, and passed. |
