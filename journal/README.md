@@ -10,6 +10,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The main job](main-job.md): match night, why the number is the wait of the slowest 1%, and its target.
 - [Where the time goes](where-the-time-goes.md): match night at full size, phase by phase beside its limit, and what gives way past it.
 - [Versions](versions.md): `v0.1.0` to `v0.3.0`, the floor under the wait, and the runs of each.
+- [The figures of v0.6.0](figures-of-v0.6.0.md): every full-size run beside v0.5.3, v0.1.0 and nginx, and the earlier tables that they replace.
 - [Fair allocation](research-fair-allocation.md): why raising everyone a rung at a time beats prices and linear programs.
 - [Fenced failover](research-fenced-failover.md): why store and link both check the epoch, and why that is not enough.
 
@@ -29,7 +30,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Spares](spares.md): a phone holds more paths than a plan can use, and gives none up to try another.
 - [One proof of what is current](one-proof.md): smaller, but slower for cold phones and dearer on the air. It lost.
 - [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before. Its rule for falling back has been replaced.
-- [On schedule](on-schedule.md): a tap lands at the delay and screens stay in step, what that costs, and why it cannot start at its fair rung.
+- [On schedule](on-schedule.md): a tap lands at the delay and screens stay in step, what that costs, why it cannot start at its fair rung, and rules for radios that were taken back.
 - [Bytes beyond a partition](bytes-beyond-a-partition.md): why no rule bounds what two edges send while they cannot hear each other.
 - [Limits of the defences](limits-of-the-defences.md): what a stranger, a ticket or a stolen edge can still do, and which of that has a mend.
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
@@ -46,7 +47,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [The dial storm](dial-storm.md): why the full hall fell over when an edge died, and why phones now dial later. Its limit of one handshake for each tick is replaced.
-- [A storm of reconnections](reconnection-storm.md): a reset was taken for a failed edge, and held handshakes brought more dials.
+- [A storm of reconnections](reconnection-storm.md): a reset was taken for a failed edge, and held handshakes brought more dials. Its limit on handshakes by time is replaced by the next entry.
+- [A storm of dials that feeds itself](storm-that-feeds-itself.md): handshakes began faster than an edge finished them, and starved its plans. Edges now share their cores, and phones back off.
 - [The roofline](roofline.md): what a Gbit/s costs on edges, the floors of cost and wait, short trains, and a machine that stands still.
 - [The edge's process](few-threads.md): huge pages, TLS records of our own, as few workers as the load needs, and why 0.30 is missed.
 - [Visits](visits.md): fewer writes, statuses, polls and reports, and why half the writes is far from half the time.
@@ -77,6 +79,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Rates that jump](jumps-in-rates.md): how an edge sees a fade that nobody reports, and its end.
 - [Equal turns, and runs of other traffic](turns-on-radios.md): the breaches on radios by cause, and what halved them. Its window and its lagging paths are replaced by the next.
 - [Borrowed airtime](borrowed-airtime.md): when a radio takes turns from other traffic, who waits for whom, and thirty rules measured in random combinations.
+- [Who gives way on a radio](who-gives-way.md): weak phones cut off to refill buffers, guests with no window, and why random Wi-Fi evenings still break promise 5.
 - [The window on wires](window-on-wires.md): why wires keep their trials.
 - [Solo rates](solo-rates.md): two ways to learn each phone's rate without being told.
 
@@ -97,7 +100,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A power cut needs nobody](power-cut.md): witnesses vouched for two disks of three. Replaced: that lost plans, so [controllers wait](power-cut.md#the-return-is-withdrawn).
 - [Levels](levels.md): edges sum up each radio and deal its grants, so a slot's cost goes by the links.
 - [One slow edge at a time](one-slow-edge-at-a-time.md): short origins made the leader put all links on one edge.
-- [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes. On radios it is replaced by the entry above.
+- [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes. On radios it is replaced by [levels](levels.md).
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [The hall and a race meeting on separate machines](real-servers.md): shared edges through a power cut and a room's loss, and a storm of dials that did not end.
@@ -118,6 +121,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Commentaries and captions](commentaries.md): why a change of sound is a seek, and why stock variants are silent when there are several.
 - [Tracks](tracks.md): rungs, sound and captions apart, a take's own part length, and why sound rides in the picture's piece.
 - [Encoders and origins shed](origins-shed.md): the base's delay as a price, and why fewer calls mattered more than fewer bytes.
+- [Fewer calls to a short origin](fewer-calls.md): 6 of its 29 calls a second brought video; what each cut gained, and the late first second that remains.
 - [The encoder's outbox](outbox.md): footage that slow origins have not taken is kept, and the hole is filled after the newest.
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole. Its RTSP is replaced by [RTP as packets](rtp-as-packets.md).
@@ -186,6 +190,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The check of the walk test, the planner and apps for v0.6.0](check-of-v0.6.0-venue.md): rewinds across blackouts, tickets and restarts, five finds, and the tests that changed.
 - [The check of taps, angles and the gateway for v0.6.0](check-of-v0.6.0-near.md): hls.js through drops and blackouts, five finds, and the tests that changed.
 - [The check of the edge for v0.6.0](check-of-v0.6.0-edge.md): TLS, links that change worker, a record of clients under faults, three finds, and the tests that changed.
+- [The check of the promises for v0.6.0](check-of-v0.6.0-promises.md): recorded runs under faults, held against each promise, with tracks, blackouts, rights and rooms.
+- [The review of v0.6.0's last changes](check-of-v0.6.0-review.md): two finds, three side effects, and the tests that changed.
+- [A first reading of the v0.6.0 manual](check-of-v0.6.0-manual.md): where a model that followed it was stopped, and each mend.
+- [Upgrading, installing and the optional targets](release-v0.6.0.md): what a restore lost, why Shaka showed no frame, and each `make` target's result.
 - [Where the documents disagreed](contradictions.md): 25 contradictions of v0.5.2, and which remain.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
