@@ -82,3 +82,17 @@ At 50% the lowest rung for all did not fit, and we cannot say that the new build
 It now keeps one for only 2 s once it has no fresh plan, or a plan names another sender. In a drill with a cut of 4 s, the edge's 150 sockets held 5.8 MB when that healed. Now they hold nothing from 2.6 s into the cut.
 
 Stock players' connections stay, since one that is waiting for a segment would not hear of the end. So does a path whose phone has stopped reading. We did not repeat the check that measured the wire.
+
+### It brought out an old bug in the phone
+
+In `any-wifi` with seed 93043, at 47949fa2, viewer 111 never followed its link's handover, and played rung 0 for the last 35 s. We first suspected the back-off, but that was 0 in the trace.
+
+The phone had a standby at e1, which was cut off from 47.8 to 55.8 s. At 50.6 s e1 ended that connection, and its reset was lost. A phone writes nothing to a standby, so it never found out.
+At 61.5 s its own edge named e1. It then waited for e1 to agree, over a connection that no longer existed.
+
+The phone of v0.5.3 fails the same scripted test. But its edges ended a silent path after 8 s, so it took a longer cut. Now one of just over 2 s is enough.
+
+**A path that waits for its standby to be the sender now dials it again, once it has sent no status for 10 s.** The same holds if its own edge has no plans.
+On that evening the phone changes over 1.2 s after the handover, and the 15 segments two rungs under the fair one are gone. After a short cut, a phone may still stay a guest until about 12 s after the standby's last status.
+
+We did not try two other mends. A ping on each standby would save the handshake, but changes what every client sends. A limit on every standby's life would have a whole hall dial throughout a partition.

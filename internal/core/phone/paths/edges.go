@@ -249,7 +249,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		s.dialAt = min(s.dialAt, c.Now+s.spread(unhurried))
 	}
 	queued := !failing && s.stage == connecting && !c.Reached(s.dialAt+4*a.Status.RoundTrip) // the answer waits behind video, and the round trip may be growing
-	if !queued && ps.giveUp(c, s, false) {
+	if !queued && ps.giveUp(c, s, a.awaitsInVain(c, s)) {
 		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue
 			s.lost(c.Now, unhurried)
 		}
@@ -261,6 +261,13 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
 		ps.Dials = append(ps.Dials, Route{a.Link, s.edge})
 	}
+}
+
+// awaitsInVain tells whether the path has long waited for a standby's word that its edge is the sender. An edge that is cut off ends its connections
+// unheard. The phone writes nothing to a standby, so TCP never finds that out, and only a new dial does.
+func (a *Path) awaitsInVain(c *clock.Clock, s *leg) bool {
+	awaits := s.stage == connected && !s.sends() && (a.belongsAt(c.Now, s.edge) || a.missesPlans())
+	return awaits && c.Reached(max(s.dialAt, s.statusAt)+waryFor)
 }
 
 func (a *Path) newStandby(edge plan.EdgeID) *leg {
@@ -322,9 +329,11 @@ func (a *Path) belongsAt(now time.Duration, edge plan.EdgeID) bool {
 
 // prefers tells whether a standby's edge is the sender, by its own word too, or has the video that the path's own lacks.
 func (a *Path) prefers(now time.Duration, s *leg) bool {
-	sends := s.Status.Placement != nil && s.Status.Placement.Edge == s.edge
-	return s.statusAt != 0 && !s.stranded() && (a.belongsAt(now, s.edge) && sends || a.stranded())
+	return s.statusAt != 0 && !s.stranded() && (a.belongsAt(now, s.edge) && s.sends() || a.stranded())
 }
+
+// sends tells whether the leg's edge has said that it is the sender.
+func (l *leg) sends() bool { return l.Status.Placement != nil && l.Status.Placement.Edge == l.edge }
 
 func (a *Path) shuns(now time.Duration, edge plan.EdgeID) bool {
 	return edge == a.shunned && now < a.shunnedUntil

@@ -36,6 +36,11 @@ const missesPlans = (leg: Leg) => leg.connected && !hearsPlans(leg);
 const stranded = (leg: Leg) => leg.connected && leg.status.draining && !hadPlanWithin(leg, UNHURRIED);
 const prefers = (a: Path, now: Duration, s: Leg) =>
   s.statusAt !== 0 && !stranded(s) && ((belongsAt(a, now, s.edge) && sends(s)) || stranded(a));
+const awaitsInVain = (c: Clock, a: Path, s: Leg) =>
+  s.connected &&
+  !sends(s) &&
+  (belongsAt(a, c.now, s.edge) || missesPlans(a)) &&
+  c.reached(Math.max(s.dialer.dialAt, s.statusAt) + WARY_FOR);
 
 const doubtsAt = (a: Path) => a.missedAt + Math.max(0, REPAIR_TIME - DIAL_ROUND_TRIPS * a.status.roundTrip - GRACE);
 
@@ -174,7 +179,7 @@ export class Steerer {
     else if (!seeks && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(UNHURRIED));
     const queued = !failing && dialer.stage === Stage.Connecting && !c.reached(dialer.dialAt + 4 * a.status.roundTrip);
-    if (!queued && paths.backoff.giveUp(c, dialer, false)) {
+    if (!queued && paths.backoff.giveUp(c, dialer, awaitsInVain(c, a, s))) {
       paths.hangups.push({ link, edge: s.edge });
       if (!failing) dialer.lost(c.now, UNHURRIED);
     }
