@@ -62,3 +62,67 @@ Four alarms were the checker's mistakes, and it now allows them:
 - The console lists a second watcher's upload, saved nowhere, until that is refused.
 - A camera that has no take gets 404. That is now a note, and no breach.
 - A stock player that asks for a sound which the feed lacks gets the first.
+
+## The repeat after the last fixes
+
+A second person, who had also written none of Kestrel, ran the recorder on two new seeds, on three or four slow cores.
+
+| Seed | Commit | Parts | Frames compared | Blackouts confirmed | Host late, s | Broken |
+|---|---|---|---|---|---|---|
+| 6 | ddfbd7e8 | 100,584 | 1.61 million | 15 of 16 | 2 | None, once the checker was corrected as below |
+| 8 | 90c6768d | 107,850 | 1.72 million | 15 of 16 | 8 | **P334** |
+
+No fan got a frame that no camera had sent, or one from a confirmed blackout, a closed feed or a draft. Seed 8 had no time for the slow room, and judged nothing of P342.
+Each of 2,061 segments of stock players had the origin's chunks once and in order, with any sound after its picture. Four more had not been read from an origin.
+
+### What was found
+
+None of these is mended. The last four come from the trials below.
+
+| Find | Where |
+|---|---|
+| **One file was published twice (P334).** An origin was paused for 4 s while two watchers uploaded it. Each take was saved on one origin and then copied, so fans list both for good. | Seed 8 |
+| **0.6 s of footage was lost 6 s after a lift**, and a cut said wrongly that it was blacked out. An origin had been down at the lift. It refused the main encoder's take when that took its feed back, and the take changed three times. 32 fans were shown footage from up to 5.4 s back. | Seed 6 |
+| **The console listed the wrong take of a repeated cut.** A draft of one camera was asked for three times, with one key. The answer named the right footage. A twin had 2 s of the other camera, from 16 s later, and was listed in its place. Both were kept. | 90c6768d, origins at 30% |
+| **Short origins make a standby take over.** The encoder that gives way drops the top rungs that it holds, and logs that it has stopped. 47 fans saw up to 6 s again. | ddfbd7e8 at 30%. The older build did so at 50% too. |
+| **A cut can stay without a top rung that one origin has.** It lacked that for 6 s of 8. The other origin got 4 s of it, and a later cut had those. | ddfbd7e8 at 50% |
+| One fan who had rewound was two rungs under fair for a segment (P5), 12 s after a shortage. The cause was not traced. | 90c6768d at 50% |
+
+### Trials of the last changes
+
+The older build is main from before [the storm's mend](storm-that-feeds-itself.md) and [the fewer calls](fewer-calls.md).
+
+**An edge killed at a goal.** These are drills of 45 s, with 150 seats on Wi-Fi, or 300 wired at a quarter of the rates. Seeds 81 to 83 ran ddfbd7e8 on three cores, and 84 ran 90c6768d on six.
+**In 14 of the 16 the machine did not keep up**, so they show only that there is no plain loss. The older build broke promise 5 twice, and the new one never.
+
+| Wait p99, s | Seed 81 | 82 | 83 | 84 |
+|---|---|---|---|---|
+| Wi-Fi, older | 1.19 | 0.44 | 1.74 | 0.14 |
+| Wi-Fi, new | 0.13 | 0.30 | 1.27 | 0.12 |
+| Wired, older | 0.41 | 0.16 | 1.43 | 0.17 |
+| Wired, new | 0.30 | **0.33** | 0.39 | 0.17 |
+
+**Slow callers, on ddfbd7e8.** An edge had 28 that were silent, dripped their hello or left in mid-handshake, with and without `GOMAXPROCS=1`. In the last run curl was answered within 0.14 s, ffmpeg had 25 frames within 1.1 s, and Chromium played within 2.5 to 5.1 s.
+The older build took 0.10, 1.0 and 3.9 to 4.4 s. Two earlier runs had faults in our rig: a missing route, and a browser that trusted only one edge. That browser once said that it was offline.
+
+**Short origins.** Both had 30%, and later 50%, of their time for 23 s. One was killed, and operators cut, withdrew and drained. No confirmed replay was lost, and a cut made afterwards had every frame that was still in the window, on the lowest rung.
+At 30% a cut took 12 to 18 s, on both builds, and was answered only when the shortage ended.
+
+| | Were the cuts whole in the end? |
+|---|---|
+| ddfbd7e8, with a standby | On the lowest rung. Five of six lacked top rungs for 2 to 6 s. |
+| The older build, with a standby | On the lowest rung. Four of six lacked top rungs for up to 4 s. |
+| 90c6768d, with no standby and half the phones | Four of six were. One angle lacked its top rung for 2 s. The cut over the kill at 30% lacked 3.9 s, and said to cut again. That was whole. |
+
+**An approval in a partition, on ddfbd7e8.** Three drafts were approved while the origins had lost each other. Fans played each within 2 s, and no viewing ended early. Three that were never approved got 16 taps and over 300 requests, and gave no byte.
+
+**An edge cut off for 4 s, on ddfbd7e8.** In five cuts, of which four struck an edge that was sending, no link got over 0.94 of its rate in any 2 s. The older build's edges gave 0.95, so this hall does not show the earlier 1.27.
+
+### The checker's mistakes
+
+Nobody else has checked these two changes.
+
+- It took every segment of a replay for ten parts, and raised 17 alarms on seed 6 for one before a hole. It now takes the number from the origins' bytes. The planted breach is still caught.
+- It counted earlier reads when it asked whether both origins give a whole replay after the last restart. It is now stricter, and seeds 1, 3, 4, 6 and 8 hold.
+
+In the trials it also took a held twin for the replay that had been confirmed and withdrawn, and a confirmed angle for a refused one. Those alarms were read by hand. One trial's last lists from the consoles met closed connections, so P334 was not judged there.
