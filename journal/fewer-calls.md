@@ -67,7 +67,7 @@ With origins that were not short, the same hall waited 19 s. So those runs say n
 
 ## What stands in the way
 
-- **The first second (N-origins-1).** About nine calls of top rungs are under way or begun before any encoder sees a delay. At 4 ms each they are a second of all that the origin has, and the base is then 2 to 3 s late. It catches up at the rate of what is spare, which takes 5 to 10 s. Only dropping those calls unread would help, and HTTP/1.1 pays for that with a handshake.
+- **The first second (N-origins-11).** About nine calls of top rungs are under way or begun before any encoder sees a delay. At 4 ms each they are a second of all that the origin has, and the base is then 2 to 3 s late. It catches up at the rate of what is spare, which takes 5 to 10 s. Only dropping those calls unread would help, and HTTP/1.1 pays for that with a handshake.
 - **The judge's rule** that a live feed is published within 1 s is broken at that start.
 - **A plan's name** is still synced at each witness twice a second.
 - **While two origins are slow**, the open seq of a camera may be on one alone. The encoder still has it, and sends it to the other after 1 s without an answer.

@@ -548,7 +548,7 @@ func TestAReplayLeavesATiredAndSlowOriginTimeForItsCameras(t *testing.T) {
 
 // The calls that are under way when a shortage begins go first, and the origin has next to no time left to catch up with.
 func TestTheBaseIsOnTimeWhenOriginsSuddenlyHaveTimeForLittleElse(t *testing.T) {
-	if knownbug.MayFail(t, "N-origins-1", "late") {
+	if knownbug.MayFail(t, "N-origins-11", "late") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

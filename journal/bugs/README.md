@@ -43,7 +43,7 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | N-meter-18 | [`TestATwelfthOfThePhonesCannotSwayATrialOfFadedPaths`](../../internal/core/link/pathrate/bug_trial_test.go) |
 | N-meter-22 | [`TestNoFanOnASlowPathClimbsIntoAWait`](../../lab/sim/service/path_test.go) |
 | N-meter-23 | [`TestNoHandoverMisleadsTheMeterOfASlowWire`](../../lab/sim/move_test.go) |
-| N-origins-1 | [`TestTheBaseIsOnTimeWhenOriginsSuddenlyHaveTimeForLittleElse`](../../internal/ingest/shed_test.go) |
+| N-origins-11 | [`TestTheBaseIsOnTimeWhenOriginsSuddenlyHaveTimeForLittleElse`](../../internal/ingest/shed_test.go) |
 | N-phone-20 | [`TestFansWhoNeedSeveralCrawlingPathsDoNotWait`](../../lab/sim/service/bug_open_test.go) |
 | N-phone-32 | [`TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne`](../../internal/core/phone/bug_rescue_test.go) |
 | N-phone-34 | [`TestFansOnWeakPathsShedNoMoreThanTheyMust`](../../lab/sim/service/bug_open_test.go) |
@@ -54,6 +54,7 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 | N-plan-10 | [`TestWeakPathsAreNotReadTooHighUnderLongJitter`](../../lab/sim/service/bug_open_test.go) |
 | N-plan-14 | [`TestFansAreFairTenSecondsAfterABlackout`](../../lab/sim/service/bug_paths_test.go) |
 | N-plan-17 | [`TestViewersWhomAnotherLinkHoldsBackLowerNobodysFloor`](../../internal/core/solver/bug_floor_test.go) |
+| N-rights-2 | [`TestARestartedOriginTakesPicturesFromAfterACutoff`](../../internal/core/catalog/withdrawn_camera_test.go) |
 | N-players-5 | [`TestWebKitGTKPlaysOnAfterAnUnderrunOnFullCores`](../../lab/demo/players_test.go) |
 | N-players-9 | [`TestWebKitGTKPlaysOnAfterItsFirstPicture`](../../lab/demo/players_test.go) |
 | N-players-15 | [`TestASegmentThatIsWithdrawnBeforeItIsReadEndsBetweenTwoParts`](../../internal/edge/half_part_test.go) |
@@ -749,4 +750,5 @@ Most of the drills' breaches were not traced, and have no test. Nor have three o
 | [A missed approval](a-missed-approval.md) | An origin that had missed an approval ended the replay's viewings | Mended |
 | [N-hostile-1](n-hostile-1-scraper.md) | One scraper took 5% of a full link | Mended, but `make hostile` still fails on few cores |
 | [N-phone-100](n-phone-100-standby-repeats.md) | A change of encoder shows footage again | **Open** |
-| [N-origins-1](../fewer-calls.md#what-stands-in-the-way) | The lowest rung is seconds late when origins suddenly lose most of their processor time | **Open** |
+| [N-origins-11](../fewer-calls.md#what-stands-in-the-way) | The lowest rung is seconds late when origins suddenly lose most of their processor time | **Open** |
+| [N-rights-2](n-rights-2-restart-after-a-lift.md) | An origin that restarts just after a lift refuses footage from after it | **Open** |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // began is a camera's take as an origin has stamped it.
@@ -51,6 +52,19 @@ func TestATakeMayNotBeginWithPicturesFromBeforeAWithdrawal(t *testing.T) {
 		t.Errorf("3 s after the withdrawal, pictures of 4 s ago get %v", err)
 	}
 	if err := c.Begin(now.Add(5*time.Second), next, 0, 4*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// The origin was away at the cutoff, and restarted a second later. The encoder's pictures are all from after it.
+func TestARestartedOriginTakesPicturesFromAfterACutoff(t *testing.T) {
+	if knownbug.Fails(t, "N-rights-2", "may have been withdrawn") {
+		return
+	}
+	c := loaded(paired())
+	meet(t, c, media.Description{Feed: "main", Take: NewCutoff(now.Add(-time.Second)), Kind: media.Cutoff})
+	next := media.Description{Feed: "main", Take: 2, Kind: media.Live}
+	if err := c.Begin(now.Add(4700*time.Millisecond), next, 0, 5400*time.Millisecond); err != nil {
 		t.Error(err)
 	}
 }
