@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { MediaSourcePlayer } from "./mediasource";
 
 Object.assign(globalThis, {
@@ -48,36 +48,4 @@ test("TestAChangeOfRatePausesNoElement", () => {
     assert.equal(video.paused, paused);
     player.close();
   }
-});
-
-/** Changes the rate of a muted element that plays. It pauses so long after, with no word to the player unless `told`. */
-function pausedLater(t: TestContext, { untapped = true, afterMs = 200, told = false }): boolean {
-  class Later extends EventTarget {
-    muted = true;
-    paused = false;
-    set playbackRate(_: number) {
-      if (untapped) [this.muted, this.paused] = [false, true];
-    }
-    async play() {
-      this.paused = !this.muted;
-    }
-  }
-  let nowMs = performance.now();
-  t.mock.method(performance, "now", () => nowMs);
-  const video = new Later();
-  const player = new MediaSourcePlayer(video as unknown as HTMLVideoElement);
-  player.setRate(1.1);
-  [nowMs, video.paused] = [nowMs + afterMs, true];
-  if (told) player.setRate(1); // as a Playback does when it pauses
-  video.dispatchEvent(new Event("pause"));
-  player.close();
-  return video.paused;
-}
-
-test("TestASecondPauseAfterAChangeOfRateIsUndone", (t) => {
-  assert.equal(pausedLater(t, {}), false);
-});
-
-test("TestAFansPauseAfterAChangeOfRateStands", (t) => {
-  for (const how of [{ told: true }, { untapped: false }, { afterMs: 3000 }]) assert.equal(pausedLater(t, how), true);
 });

@@ -28,8 +28,6 @@ const NUDGE_S = 0.002;
 /** Sound may begin up to 21 ms after the picture. Browsers start across that, and WebKit may never end a seek across it. */
 const START_GAP_S = 0.05;
 const KEPT_S = 10;
-/** How long after a change of rate that paused an element another pause is not taken for the fan's. */
-const UNSETTLED_MS = 2000;
 
 /** A picture of a take, by its media time. */
 export interface Point {
@@ -74,7 +72,6 @@ export class MediaSourcePlayer implements Player {
   private rate = 1;
   private factor = 1;
   private nextLook = 0;
-  private unsettledUntilMs = 0;
   /** How many underruns have come lately, and in all, and from when on the timeline those are forgotten. */
   private underruns = { lately: 0, all: 0, untilS: 0 };
   private schedule = new Schedule();
@@ -94,7 +91,6 @@ export class MediaSourcePlayer implements Player {
     const { signal } = this.listening;
     video.addEventListener("waiting", () => this.underrun(), { signal });
     for (const type of ["timeupdate", "playing"]) video.addEventListener(type, () => this.pace(), { signal });
-    video.addEventListener("pause", () => this.undoPause(), { signal, capture: true }); // before the client hears of it
     video.disableRemotePlayback = true; // or a ManagedMediaSource never opens
     this.open();
   }
@@ -301,18 +297,7 @@ export class MediaSourcePlayer implements Player {
     const { muted, paused } = this.video;
     this.video.playbackRate = this.rate * (this.factor = factor);
     this.video.muted = muted;
-    if (paused) this.unsettledUntilMs = 0;
-    if (paused || !this.video.paused) return;
-    if (muted) this.unsettledUntilMs = performance.now() + UNSETTLED_MS;
-    this.video.play().catch(() => {}); // the element then shows that it is paused
-  }
-
-  /** Only an element that nobody has tapped is paused by its rate, so a pause that follows is the browser's too. */
-  private undoPause(): void {
-    const { video } = this;
-    if (!video.paused || video.ended || video.error || performance.now() >= this.unsettledUntilMs) return;
-    video.muted = true;
-    video.play().catch(() => {}); // the element then shows that it is paused
+    if (!paused && this.video.paused) this.video.play().catch(() => {}); // the element then shows that it is paused
   }
 
   /** A part in which the camera dropped is short, and a browser may have evicted what it pleased. */
