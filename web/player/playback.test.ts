@@ -64,6 +64,28 @@ test("a camera leaves behind what it had in hand when the page slept", (t) => {
   assert.deepEqual(sleepThrough(t, 0), { atS: 4, taps: [] });
 });
 
+test("a change of angle in a replay keeps its point, also when another follows at once", () => {
+  const taps: Cue[] = [];
+  const play = (cue: PageCue) => {
+    const fetcher = { start: (_: Player, tap: Cue) => taps.push(tap), goOn() {}, rest() {} };
+    const playback = new Playback(new Video() as unknown as HTMLVideoElement, fetcher);
+    playback.start(cue);
+    return playback;
+  };
+  const lead = play({ point: { take: 1, atMs: 3000 }, live: true });
+  lead.handed({ feed: "goal", take: 1, rung: 0, seq: 1, index: 0, length: 8 } as Header);
+  const second = play({ ...lead.cue(), point: { take: 2, atMs: 3700 } });
+  play({ ...second.cue(), point: { take: 1, atMs: 3000 } });
+  assert.deepEqual(
+    taps.map(({ take, atMs }) => [take, atMs]),
+    [
+      [1, 3000],
+      [2, 3700],
+      [1, 3000],
+    ],
+  );
+});
+
 /** A page whose clock the test moves, on a camera whose media time is that clock. */
 function onCamera(t: TestContext) {
   const page = { ms: 100_000, video: new Video(), player: undefined as unknown as Player, taps: [] as Cue[] };

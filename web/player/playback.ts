@@ -112,8 +112,8 @@ export class Playback {
    */
   cue(): Cue {
     const [point, behindMs, { delayMs }] = [this.showing(), this.behindMs(), this];
-    const cue = { point, speed: this.speed, paused: this.paused, live: this.live };
-    if (!this.live || !point) return cue;
+    const cue = { point, speed: this.speed, paused: this.paused, live: this.followsCamera() };
+    if (!cue.live || !point) return cue;
     if (behindMs === undefined || delayMs < LEAST_LIVE_DELAY / MILLISECOND) return { ...cue, delayMs: 0 };
     return { ...cue, point: { ...point, atMs: point.atMs + Math.max(0, behindMs - delayMs - NOTABLE_MS) }, delayMs };
   }
@@ -214,7 +214,7 @@ export class Playback {
     [this.last, this.fetching, this.timed] = [undefined, speed, !paused];
     this.player = new MediaSourcePlayer(
       this.video,
-      () => this.live && !this.last?.length,
+      () => this.followsCamera(),
       () => this.target?.(),
     );
     this.player.setRate(2 ** -speed);
@@ -245,6 +245,11 @@ export class Playback {
     if (liveDelay > 0) this.delayMs = Math.min(liveDelay, MOST_BUFFER) / MILLISECOND;
     if (this.live && word.kind === Kind.Live && this.cuedForMs && this.cuedForMs !== this.delayMs) this.start({});
     if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
+  }
+
+  /** A tap on a replay is `live` too. Only its parts show that it has no camera. */
+  private followsCamera(): boolean {
+    return this.live && !this.last?.length;
   }
 
   private see(point: Point | undefined): void {
