@@ -65,7 +65,7 @@ Four alarms were the checker's mistakes, and it now allows them:
 
 ## The repeat after the last fixes
 
-A second person, who had also written none of Kestrel, ran the recorder on two new seeds, on three or four slow cores.
+A second checker, a model that had also written none of Kestrel, ran the recorder on two new seeds, on three or four slow cores.
 
 | Seed | Commit | Parts | Frames compared | Blackouts confirmed | Host late, s | Broken |
 |---|---|---|---|---|---|---|
@@ -125,4 +125,4 @@ Nobody else has checked these two changes.
 - It took every segment of a replay for ten parts, and raised 17 alarms on seed 6 for one before a hole. It now takes the number from the origins' bytes. The planted breach is still caught.
 - It counted earlier reads when it asked whether both origins give a whole replay after the last restart. It is now stricter, and seeds 1, 3, 4, 6 and 8 hold.
 
-In the trials it also took a held twin for the replay that had been confirmed and withdrawn, and a confirmed angle for a refused one. Those alarms were read by hand. One trial's last lists from the consoles met closed connections, so P334 was not judged there.
+In the trials it also took a held twin for the replay that had been confirmed and withdrawn, and a confirmed angle for a refused one. Those alarms were read one by one. One trial's last lists from the consoles met closed connections, so P334 was not judged there.

@@ -39,13 +39,13 @@ All eleven failed the test, by stutter or by not starting in time, so they say l
 | A seek at an underrun, for 7 s | As in N-players-5. |
 | A jump made before the first picture, for the 6 s that the run had left | Seeking, `readyState` 1. |
 
-The page now undoes any pause that it did not ask for within 2 s of a change of rate that paused a muted element. Browsers that do not pause at a change of rate never get there.
+A guard was built (a8c19e41) and reverted, since nothing showed that it helps. It undoes any pause that it did not ask for within 2 s of a change of rate that paused a muted element. Browsers that do not pause at a change of rate never get there.
 `TestASecondPauseAfterAChangeOfRateIsUndone` fails without that, on a model of the element. **It is not known to mend the freeze.** One run with it and no logging stuttered under the same load, stood for 1.1 s at most, and failed.
 The next step is to log who calls `Playback.pause`, in many runs with cores to spare.
 
 ## Cost
 
-63 bytes of the script. In WebKitGTK, a pause from outside the page, as by a headset, is lost if it comes within those 2 s.
+None. The guard took 63 bytes of the script, and in WebKitGTK lost a pause from outside the page, as by a headset, within those 2 s.
 
 ## Tests
 
