@@ -79,4 +79,4 @@ So this is no sign of a new fault, and no check of the roams either.
 
 ## The changelog
 
-It had 13,600 words, most of them single fixes that this journal has too. It now has about 3,200, with every upgrade step that still holds. `2bdf6a76` has the long one.
+A union merge once brought most of the old text back, so that driver no longer merges it. It had 13,600 words, most of them single fixes that this journal has too. It now has about 3,200, with every upgrade step that still holds. `2bdf6a76` has the long one.

@@ -115,3 +115,8 @@ A live viewing moves on in these cases ([`follow.go`](../internal/core/phone/fol
 - A segment above the lowest rung has stalled for 0.5 s, and the next has begun. It leaves the rest, since only the next can have another rung.
 - The feed's name has passed to another take. It plays what it has in hand and follows, unless the tap was on a full name. A fan who has rewound
   follows only when there is nothing more to play, and stays as far behind.
+
+## A replay's angle lost its instant
+
+`make page` showed that a change of angle in a replay began the new angle from its start, and said "Went back 2 s". CI does not run that test.
+A plain tap on a replay counts as live. Since [each feed has its own delay](on-schedule.md), its cue had an unknown delay, for which a live viewing drops its point. A replay's cue is no longer live. In Chromium four changes then landed within 36 ms, and `playback.test.ts` has the case.

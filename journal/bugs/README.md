@@ -78,12 +78,13 @@ N-check-17's test runs only in `make test-install`. N-link-18's shows the lost d
 
 | Runs | That broke it |
 |---|---|
-| Simulated, random Wi-Fi | [13 of 200](../borrowed-airtime.md#new-seeds), and 13 of 100 in v0.5.3 |
+| Simulated, random Wi-Fi | [7 of the last 93](../who-gives-way.md), before that [13 of 200](../borrowed-airtime.md#new-seeds), and 13 of 100 in v0.5.3 |
 | Simulated, busy Wi-Fi | [8 of 16](../runs-on-sparse-radios.md#new-seeds) |
 | Simulated, extreme wired venues | [8 of 150](../promise-5-at-v0.5.3.md) |
 | Simulated, ordinary wired venues | [0 of 222](../borrowed-airtime.md#new-seeds) |
-| Drilled, the full hall on edges | [0 of the last 3](../where-the-time-goes.md#the-third-table), and 1 of 3 before on a busier host |
-| Drilled, the full hall on Wi-Fi | [2 of the last 3](../where-the-time-goes.md#the-third-table), and [4 of 4](../where-the-time-goes.md#on-wi-fi) before, on machines that fell behind at times |
+| Drilled, the full hall on edges | [1 of the last 3](../figures-of-v0.6.0.md#match-night-on-wires), whose host withheld six cores |
+| Drilled, the full hall on Wi-Fi | [3 of the last 3](../figures-of-v0.6.0.md#match-night-on-wi-fi), on machines that fell behind at times |
+| Drilled, two rooms, and the full hall 1 s behind the camera | [1 of 1 each](../figures-of-v0.6.0.md#harder-evenings) |
 | Drilled on separate machines, with two rooms | [1 of 1](../real-servers.md#3-the-race-meeting) |
 | Drilled, small halls on Wi-Fi | [1 of the last 3](../main-job.md#the-runs-for-v050), in which the machine fell behind, and [2 of 3](../drill-edges-and-radios.md) before |
 | Drilled, with a process for each link | [One match night, and 3 of 12 ordinary evenings](../cost-of-the-mends.md) |
