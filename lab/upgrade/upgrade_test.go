@@ -140,7 +140,24 @@ func (h *hall) play(replays map[string]string) map[string]played {
 }
 
 // holdings is what the APIs say of all that cannot be made again, by URL. The paths are further ones in the operator's API.
+//
+// Reading a report merges the controllers' tallies, which they date a few milliseconds apart, and the result is saved a second later.
+// So a backup holds what was read only if the answers have stood for longer than that.
 func (h *hall) holdings(paths ...string) map[string]any {
+	had := h.answers(paths)
+	for tries := 1; ; tries++ {
+		has := h.answers(paths)
+		changes := differences("", had, has)
+		if changes == nil {
+			return has
+		} else if tries == 5 {
+			h.t.Fatalf("with nobody watching, the answers keep changing: %q", changes)
+		}
+		had = has
+	}
+}
+
+func (h *hall) answers(paths []string) map[string]any {
 	paths = append(paths, "replays", "event", "revocations", "links/north-1/drain", "links/north-2/drain", "edges/e1/drain", "edges/e2/drain")
 	time.Sleep(3 * time.Second) // for the last viewings to be counted and saved
 	all := map[string]any{}
