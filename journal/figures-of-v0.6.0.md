@@ -74,6 +74,15 @@ v0.1.0's drill adds no round trip. It broke promise 5 on seeds 61 and 63, and th
 
 `two-rooms` broke promise 5 by both judges. `near-live` broke it 81 times by ours and not by the referee, and that difference was not traced. The other four kept every promise.
 
+## Short of processor time
+
+The independent script on `90c6768d`, with seeds 71 to 73, and three or four runs side by side on four cores each. [The manual](../docs/performance.md#short-of-processor-time) has the waits. Every drill said that its cores were full, for 27 to 53 s.
+
+**Ten of 18 held, where [13 did earlier](check-of-v0.6.0-short.md).** Origins at 30% are much better, at 0.9 to 2.9 s against 3 to 20, but all three missed a bar or a rule. **Edges at 50% are worse:** 5.6, 2.3 and 0.48 s against 0.21 to 0.35, with promise 5 broken. Narrow ports wait twice as long.
+That was not traced, and the earlier runs had another machine. The hall's edges have since become cheaper, so half of their time is less, and that is a guess. On a slower machine, in turn, the build before the handshakes' change waited 24 and 27 s in that case, and the one after it 11 and 6.
+
+`make hostile` with 3,150 seats passed, in one run: honest fans kept 96.2% of their bitrate, and waited 0.080 s against 0.077.
+
 ## The figures that these replace
 
 The manual had these tables until v0.6.0. Those of match night are of v0.5.0, and the rest of the builds between.

@@ -60,7 +60,7 @@ They ran two or three at a time, beside the hall, before that change. The target
 | WebKitGTK | 17.1 | **34** | 0.68 |
 
 The cores were full, and in the first group the encoders held back their top rungs for lack of time. That may explain the breaks, but v0.5.3 was not run in turn, so it is not shown.
-The tests of VLC and WebKitGTK alone did not run. `make players` must be repeated on an idle machine.
+The tests of VLC and WebKitGTK alone did not run. [The last runs](#the-last-runs) repeat it.
 
 ## 32-bit code, and Linux 6.1
 
@@ -80,3 +80,28 @@ So this is no sign of a new fault, and no check of the roams either.
 ## The changelog
 
 A union merge once brought most of the old text back, so that driver no longer merges it. It had 13,600 words, most of them single fixes that this journal has too. It now has about 3,200, with every upgrade step that still holds. `2bdf6a76` has the long one.
+
+## The last runs
+
+These ran on `90c6768d` or just before it, on a machine with slower cores than the benchmarks', which other checks shared.
+
+| Target | Result |
+|---|---|
+| `make promises` | **66 of 70 runs pass.** Promises 1 to 4 held in all. See below. |
+| `make players` | **Fails.** Seven of eight players pass, so most of the shortfalls above were the load. The page froze in WebKitGTK, which is [N-players-9](bugs/n-players-9-webkit-stops-after-its-first-picture.md). |
+| `make page` | **Failed**, since [a replay's angle lost its instant](seeking.md#a-replays-angle-lost-its-instant). That is mended, but the target was not run again. |
+| `make restart` | **Fails.** On six shared cores the machine did not keep up. On 24 idle ones every promise held, but the longest stall was 3 ms, and its bar is none. |
+| `make supply` | **Fails** on six shared cores, which were full throughout. That says little, and it was not repeated. |
+| `make hostile`, and the squeeze | [The first passes, and the second holds 10 of 18](figures-of-v0.6.0.md#short-of-processor-time). |
+| The bugs' scripts, on `2bdf6a76` | 98 of 99 pass. The other needs a rollback, which this release has dropped. |
+| `faults`, `simulate`, `seeds`, `random`, `sweep`, `fuzz`, `bugs`, `delay`, `desk`, `rush`, `throughput` | **Not run.** |
+
+`make promises` had failed in every drill at first, by two mistakes of the witness. It took a plain tap's hidden parts for a bad seek, and dated statuses by a tap's number, which is not the wire's. These four still fail, and none was changed:
+
+- `long-faults` broke promise 5, for one segment. That was not traced.
+- `TestNightCanStop` wants leave to stop an origin that no controller hears. v0.5.3 began to refuse that on purpose.
+- `TestNightNewerPeers` allows a silence of 0.6 s, and saw 1.1. The protocol now allows what the last status says, and the test does not read that.
+- `TestNightForgedReports` saw three victims' paths marked down at one moment, though they kept their rungs. That was not traced.
+
+**The test of the upgrade failed once in CI:** a restore moved 0.001 minutes between two periods of a report. Reading a report merges the controllers' tallies, and the backup probably came before that was saved. That was not reproduced.
+We first allowed a last digit to move. An independent check showed that this was both looser and too tight, since tallies dated 5 ms apart can move a period's figures by far more, with the sums unchanged. The test now waits until the answers stand still, and stays exact.
