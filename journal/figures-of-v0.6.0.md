@@ -59,6 +59,9 @@ v0.1.0's drill adds no round trip. It broke promise 5 on seeds 61 and 63, and th
 | e337fcc 63 | 0.0953 / 0.5694 / 0.8128 | 0.5694 | 0.8128 | 0.8111 | 0 (0) | 28 | 5.145 / 6.231 | 13.88 | 0.847 | 5 | 109 |
 | 2bdf6a76 63 | 0.0455 / 0.0848 / 0.1152 | 0.0848 | 0.1006 | 0.9430 | 0 (0) | 0 | 2.492 / 3.009 | 15.88 | 0.641 | 0 | 11 |
 
+**A repeat with `90c6768d` settled nothing**, since the host withheld 509 to 1,536 core-seconds from all three of its runs. They waited 15.7, 5.9 and 9.6 s, at quality 0.52 to 0.73, and broke promise 5. So a regression since `2bdf6a76` is not ruled out.
+v0.1.0 waited 68 s on seed 61, with 930 withheld, and 0.176 s on seed 63, with none. That is its best run here. Its seed 62 was left out for time.
+
 ## Harder evenings
 
 `7dadd9f2` on seed 61. **None of the six meets all its bars.**
